@@ -66,10 +66,10 @@ pub struct PlanArgs {
 }
 
 impl PlanArgs {
-    pub fn parse(self, shore: &Client) -> Result<Plan> {
+    pub fn parse(self, version: Version, shore: &Client) -> Result<Plan> {
         let stages = self.stages.map_or_else(|| Ok(Plan::default().stages), |stages| percents(&stages))?;
         let hold_back = self.hold_back.parse()?;
-        let (watch, picks) = self.rules.parse(self.labels, shore)?;
+        let (watch, picks) = self.rules.parse(self.labels, version, shore)?;
         Ok(Plan { stages, watch, gate: self.gate, picks, hold_back })
     }
 }
@@ -79,7 +79,7 @@ enum Action {
     /// Sign no more stages. Shore still rolls a sick version back
     Pause,
     Resume,
-    /// Sign the next stage now, whatever the verdict
+    /// Sign the next stage now, whatever the verdict. If the last stage is stuck, complete the rollout
     Promote,
     /// Roll the version back, for good
     Abort,
@@ -118,7 +118,7 @@ impl Rollout {
         ensure!(waits || timeout.is_none(), "--timeout goes with --wait");
         if matches!(self.action, Some(Action::Wait)) {
             shore.reach()?;
-            return wait(&shore, version, timeout, format);
+            return wait(&shore, version, None, timeout, format);
         }
         let aborts = matches!(self.action, Some(Action::Abort));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_ORDER_TIMEOUT)));
@@ -127,7 +127,7 @@ impl Rollout {
             warn_unless_shared(&shore);
         }
         if waits {
-            return wait(&shore, version, timeout, format)
+            return wait(&shore, version, Some(&fleet), timeout, format)
                 .context(Unfinished("shore has taken the order, but the waiting has failed".into()));
         }
         format.tell(json!({ "version": version, "rollout": fleet.rollout }), text)?;
@@ -150,12 +150,14 @@ impl Rollout {
             None => return self.begin(shore, version),
         };
         let fleet = shore.order(order)?;
+        let is_accepted = matches!(self.action, Some(Action::Promote)) && fleet.rollout.is_none();
+        let outcome = if is_accepted { "is complete" } else { outcome };
         let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));
         Ok((fleet, format!("The rollout of version {version} {outcome}.{}", taken_in.unwrap_or_default())))
     }
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
-        let plan = self.plan.parse(shore)?;
+        let plan = self.plan.parse(version, shore)?;
         let no_route = match self.station.is_remote() {
             true => shore.about()?.no_route,
             false => self.station.config()?.notify.check().err().map(|error| error.to_string()),

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use driftnet_node::{DetectorCall, Event, Frame, Output, Time, wire::MAX_DATAGRAM};
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, TrackName};
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
@@ -26,7 +26,7 @@ use super::{
     watchdog::SystemdWatchdog,
     workers::Workers,
 };
-use crate::{own_tracks::kind_of, probe::Listener};
+use crate::{own_tracks::kind_of, probe::Listener, unsaved::Unsaved};
 
 /// One turn of the loop reads at most this many datagrams, so that neither slow reviews nor a flood can shut out the
 /// other.
@@ -44,6 +44,8 @@ pub struct ProtocolLoop {
     pub upgrader: Upgrader,
     /// Only under the launcher.
     pub handover: Option<Handover>,
+    /// Only on a boat.
+    pub unsaved: Option<Unsaved>,
     pub operator: Operator,
     pub boat_logs: BoatLogs,
     pub signers: Signers,
@@ -97,7 +99,9 @@ impl ProtocolLoop {
                 self.upgrader.note_exit(now, node, &exit);
                 self.tracks.of(exit.call.track).finish_command(now, node, exit)
             }
+            Input::DetectorInDoubt(track) => node.doubt_detector(track),
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
+            Input::HeldFor(track, left) => node.resume_hold(track, left),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
             Input::Operator(call) => self.operator.serve(call, node, self.udp.traffic, now),
             Input::Position(fix) => node.handle_position(now, Some(fix)),
@@ -142,14 +146,13 @@ impl ProtocolLoop {
         let (now, node) = (self.clock.now(), &mut self.node);
         if kind_of(call.track).is_some() {
             self.upgrader.start_command(now, node, &mut self.tracks, call);
-        } else if self.handover.as_mut().is_some_and(|handover| handover.skips(&call)) {
-            self.tracks.of(call.track).answer(now, node, call, None);
         } else {
-            self.tracks.of(call.track).start_command(now, node, call);
+            self.tracks.of(call.track).start_command(now, node, self.handover.as_mut(), call);
         }
     }
 
     fn carry_out(&mut self) {
+        self.unsaved.iter_mut().for_each(|unsaved| unsaved.follow(&self.node));
         while let Some(output) = self.node.poll_output() {
             self.observe(&output);
             self.perform(output);
@@ -163,17 +166,24 @@ impl ProtocolLoop {
                 self.node.handle_signature(self.clock.now(), request, Err(why));
             }
         }
-        self.tracks.follow_stop_deadlines(&self.node);
+        self.handover.iter_mut().for_each(|handover| handover.follow(&self.node));
+        self.tracks.follow(&mut self.node);
+        self.node.verifications_in_the_way().for_each(|track| self.workers.give_up_verifying(track));
         self.workers.set_reverting(self.node.is_reverting());
     }
 
     /// Tells the parts of the daemon that follow what the node does.
     fn observe(&mut self, output: &Output<shore::Event>) {
+        if let Output::Event(track, shore::Event::Node(event)) = output {
+            self.observe_event(*track, event);
+        }
         self.handover.iter_mut().for_each(|handover| handover.observe(output));
-        let Output::Event(track, shore::Event::Node(event)) = output else { return };
+    }
+
+    fn observe_event(&mut self, track: TrackName, event: &Event) {
         match event {
             Event::DiskError { error } => self.tracks.note_disk_error(error),
-            Event::Activated { .. } => self.tracks.of(*track).stop_deadline.end(),
+            Event::Activated { .. } => self.tracks.of(track).stop_deadline.end(),
             Event::HeardRollback { .. } => self.upgrader.note_rollback(self.clock.now()),
             Event::HeardLogRequest => self.node.send_log(&log_tail::read()),
             _ => {}

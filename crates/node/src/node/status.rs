@@ -21,6 +21,10 @@ pub struct Status {
     pub track_names: Vec<TrackName>,
     /// What the detector has confirmed, unless it has stopped giving scores. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
+    /// Whether a command loads the track's detector. If none does, `running` is only what `current` leads to. `None` from
+    /// a daemon that does not say.
+    #[serde(default)]
+    pub controls_detector: Option<bool>,
     /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
     pub current: Option<Version>,
     /// Set from the end of the detector's `stop` until it confirms a version.
@@ -30,6 +34,9 @@ pub struct Status {
     /// Why the second place cannot be used, while it cannot.
     pub second_place_error: Option<String>,
     pub neighbours: u32,
+    /// How many of those are boats.
+    #[serde(default)]
+    pub boats_in_range: u32,
     /// How many neighbours have said that they hold the same records as this station.
     pub neighbours_in_step: u32,
     /// `None` without a recent fix.
@@ -92,11 +99,13 @@ impl Node {
             only_relays: !self.link.id.is_shore() && !trust.is_run_by(name, self.link.id),
             labels: trust.labels_of(self.link.id).into_iter().cloned().collect(),
             running: track.running(self.link.now),
+            controls_detector: Some(!self.link.id.is_shore() && !track.lacks_activate()),
             current: track.current(),
             stop: track.stop(),
             awake: self.gossip.awake(),
             second_place_error: self.second.error.clone(),
             neighbours: self.link.neighbours.count() as u32,
+            boats_in_range: self.link.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
             neighbours_in_step: self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
                 as u32,
             position: self.link.position().map(|position| position.coordinates()),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, Runners, State, Term};
+use super::{Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -40,6 +40,8 @@ pub struct Entry {
 pub struct Basis {
     #[serde(skip_serializing_if = "Term::is_first")]
     pub(crate) term: Term,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) sharing: Option<Sharing>,
     /// The entry is void if any entry says that it overtook this one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_conditional: bool,
@@ -48,6 +50,9 @@ pub struct Basis {
     /// With a release: a line for each large file that it brought in.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) introduced: Vec<String>,
+    /// With a restore: the tokens that were made before it await the operator's word.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) suspends_tokens: bool,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
@@ -148,6 +153,10 @@ pub enum AuditAction {
         name: String,
         hashes: Vec<TokenHash>,
     },
+    /// The operator has said that these tokens, from before a restore, were not revoked.
+    TokensConfirmed {
+        hashes: Vec<TokenHash>,
+    },
     PastVerdict(Box<PastVerdict>),
     /// A stored entry that this program cannot read. A later release may have written it.
     Unreadable {
@@ -218,6 +227,9 @@ impl Entry {
     }
 
     pub(crate) fn position(&self) -> Position {
-        self.basis.term.position(self.serial)
+        self.basis.term.position(match self.basis.sharing {
+            Some(Sharing::Placed { place, .. }) => place,
+            _ => self.serial,
+        })
     }
 }
