@@ -15,5 +15,6 @@ tested, and might refuse sound models.
 
 **Test.** `infinite_weights_are_seen_but_a_mask_is_sound`, and the two tests of files of any kind. `a_tensorrt_engine_is_seen_to_be_cut_short` is
 expected to fail. No big-endian PyTorch file was at hand to test.
+By hand, the 16 TFLite models of MLPerf Tiny all passed whole, and all failed when cut by 4 bytes, by 40 or by half.
 
 **Cost.** A file of nothing but infinities needs `--yes`, and `fit` refuses it.
