@@ -18,6 +18,8 @@ const TRUSTED_BITS: f64 = 1.0;
 const SMALL_ERROR: f64 = 0.25;
 /// An error of over this share of the weights changed many answers, however many bits it took.
 const TRUSTED_ERROR: f64 = 0.02;
+/// One tensor can spoil a model, however small it is. See journal/290-what-fit-measures.md.
+const TRUSTED_ERROR_OF_ONE: f64 = 0.05;
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -33,9 +35,13 @@ impl Summary {
         let Outcome { bits_per_weight: bits, error, moved, .. } = self.outcome;
         let cause = if bits < TRUSTED_BITS && error > SMALL_ERROR * moved {
             Some(format!("each weight got only {bits:.2} bits"))
+        } else if error > TRUSTED_ERROR {
+            Some(format!("the weights are still {} from the trained ones", percent(error)))
         } else {
-            (error > TRUSTED_ERROR)
-                .then(|| format!("the weights are still {} from the trained ones", percent(error)))
+            let worst = self.outcome.tensors.iter().max_by(|a, b| a.error.total_cmp(&b.error));
+            worst.filter(|it| it.error > TRUSTED_ERROR_OF_ONE).map(|Moved { name, error, .. }| {
+                format!("{} is still {} from its trained weights", shown(name), percent(*error))
+            })
         };
         cause.into_iter().map(|cause| {
             format!(
@@ -114,4 +120,23 @@ fn size(bytes: u64) -> impl fmt::Display {
 
 fn percent(share: f64) -> String {
     format!("{:.2}%", 100.0 * share)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_small_tensor_that_is_far_off_is_named() {
+        let warnings = |error| {
+            let tensors =
+                vec![Moved { name: "queries".into(), weights: 2_000, moved: 1.0, error, rank: None }];
+            let outcome = Outcome { bits_per_weight: 2.0, error: 0.005, tensors, ..Outcome::default() };
+            Summary { out: String::new(), base: None, budget_bytes: 0, outcome }
+                .warnings()
+                .collect::<String>()
+        };
+        assert!(warnings(0.3).contains("queries is still 30.00% from its trained weights"));
+        assert_eq!(warnings(0.01), "");
+    }
 }
