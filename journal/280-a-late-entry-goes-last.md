@@ -37,6 +37,9 @@ The check that archiving loses nothing is inside `poll_archive`, so every shore 
 The batches and the notes' format are the same, and 0.2.0 ignores the new fields. An entry that 0.2.0 shared late keeps its old position. If it is a revocation of a token that is still valid, it is taken in
 even from an archived time, so an upgrade mends a revocation that 0.2.0 had lost, as long as etcd has it.
 
+This was tried on three real shores and three etcd members, by a throwaway script. The shores on 0.2.0 were made to lose a revocation, and were then upgraded one at a time during a rollout.
+Each step had a revocation, a release, a rollback and 350 holds. The audit logs stayed equal, and the rollout was never paused. After the first step, all three shores refused the lost token.
+
 ## What went wrong
 
 The first version named an entry by a hash that did not cover its writer. A test gave two shores the same revocation in the same second, and the second was taken for a copy of the first.
