@@ -22,8 +22,8 @@ pub struct Unsaved {
     /// Anyone can take a name in the folder, so each file has a random ending, and counts only if its owner does.
     prefix: String,
     owners: [u32; 2],
-    /// As of the last write: the digest of the node's records unless all were saved, and how many summaries were not.
-    kept: Option<(Option<Digest>, usize)>,
+    /// The node's [stamp](Node::unsaved_stamp) at the last write.
+    kept: Option<(Option<(Digest, bool)>, usize)>,
 }
 
 impl Unsaved {
@@ -40,7 +40,7 @@ impl Unsaved {
 
     /// Call before acting on the node's outputs. No disk is involved, so this never waits.
     pub fn follow(&mut self, node: &Node) {
-        let state = (node.unsaved().map(|_| node.ledgers().digest()), node.unsaved_summaries().count());
+        let state = node.unsaved_stamp();
         if self.kept.replace(state) != Some(state)
             && let Err(error) = self.replace(&node.unsaved_rollbacks())
         {

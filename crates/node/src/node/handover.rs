@@ -5,7 +5,7 @@ use driftnet_release::TrackName;
 use driftnet_store::Kept;
 
 use super::Node;
-use crate::track::Activity;
+use crate::{track::Activity, wire::Digest};
 
 impl Node {
     /// `None` if no neighbour claims to have a way. Only [`has_answer`](Self::has_answer) is proof of one.
@@ -46,8 +46,13 @@ impl Node {
         records.filter(|it| !self.is_synced_in_second(it)).chain(self.unsaved_summaries()).collect()
     }
 
-    /// The summaries among those rollbacks. This is cheap enough to ask at every turn.
-    pub fn unsaved_summaries(&self) -> impl Iterator<Item = Kept> {
+    /// Changes whenever those rollbacks may have, and is cheap enough to ask at every turn.
+    pub fn unsaved_stamp(&self) -> (Option<(Digest, bool)>, usize) {
+        let records = self.unsaved().map(|_| (self.ledgers.digest(), self.second.has_synced_all()));
+        (records, self.unsaved_summaries().count())
+    }
+
+    fn unsaved_summaries(&self) -> impl Iterator<Item = Kept> {
         let heeded = self.ledgers.iter().flat_map(|ledger| ledger.heeded_summaries());
         heeded.map(|it| Kept::Summary(it.signed().clone())).filter(|it| !self.is_synced_in_second(it))
     }
