@@ -35,6 +35,8 @@ struct Sides<'a, 'b> {
     /// So many falls are enough, whatever chance could explain.
     enough: usize,
     others: Vec<&'a Boat<'a>>,
+    /// Whether the others heard of the stage at another time, and stand in because no boat heard of it with the staged.
+    is_makeshift: bool,
 }
 
 /// What both sides are measured by, so that they have had the same weather.
@@ -99,8 +101,8 @@ impl<'a> Standings<'a> {
         let alike = alike.into_iter().filter(|it| is_comparable(&it.boat));
         let (boats, changes): (_, Vec<_>) =
             alike.filter_map(|it| Some((it.boat.id, self.fall(it, yardstick)?))).unzip();
-        let others = self.closest_in_time(sides.others.clone(), &sides.fallen, yardstick.stage);
-        let others: Vec<_> = others.iter().filter_map(|boat| self.change(boat, yardstick)).collect();
+        let others = sides.others.iter().filter(|boat| sides.is_makeshift || is_comparable(boat));
+        let others: Vec<_> = others.filter_map(|boat| self.change(boat, yardstick)).collect();
         let evidence = Evidence {
             rule: Rule::Plain,
             metric: subject.name(),
@@ -124,13 +126,19 @@ impl<'a> Standings<'a> {
             self.present().partition(|it| it.boat.runs == Runs::Older && it.fall.is_none());
         let boats = |side: &[&Staged<'a>]| side.iter().map(|it| it.boat).collect::<Vec<_>>();
         let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
-        let mut others = self.closest_in_time(self.others.clone(), &switched, self.scene.tag(planned));
-        others.extend(boats(&waiting).into_iter().filter(&is_on_time));
+        let mut others = [self.others.clone(), boats(&waiting)].concat();
+        others.retain(&is_on_time);
         let most = (self.present().count() / 2 + 1).max(self.staged.len().min(2));
         let mut sides = Vec::new();
-        if others.is_empty() {
+        let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
+        if others.is_empty() && !self.others.is_empty() {
+            // The two sides' baselines are of different weather, so only a fall that came with the switch counts.
+            sides.push(Sides {
+                is_makeshift: true,
+                ..self.side(&switched, most, self.others.clone(), is_in_soak)
+            });
+        } else if others.is_empty() {
             // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
-            let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
             let fell_in_soak = |it: &&Staged| it.fall.is_some_and(is_in_soak);
             let (soaked, young): (Vec<_>, Vec<_>) = switched
                 .iter()
@@ -190,6 +198,7 @@ impl<'a> Standings<'a> {
             // The last boat or two on a version are not most of its boats.
             enough: (enough + soaked_well / 2).max(FEWEST_ACCUSING.min(enough + self.moved_on)),
             others: others.into_iter().step_by(step).collect(),
+            is_makeshift: false,
         }
     }
 
@@ -199,21 +208,6 @@ impl<'a> Standings<'a> {
         let minutes_late = move |boat: &Boat| Some(f64::from(boat.measurements?.since(stage)?.minutes_late));
         let usual = median(boats.iter().filter_map(|it| minutes_late(it.boat)));
         move |boat| minutes_late(boat).is_none_or(|it| (it - usual).abs() <= 1.0)
-    }
-
-    /// Those of the `others` that heard of the stage with these boats. If none did, all of them still show the weather.
-    fn closest_in_time(
-        &self,
-        mut others: Vec<&'a Boat<'a>>,
-        boats: &[&Staged],
-        stage: Tag,
-    ) -> Vec<&'a Boat<'a>> {
-        let is_on_time = self.heard_with(boats, stage);
-        let knows_the_stage = |boat: &Boat| boat.measurements.is_some_and(|it| it.since(stage).is_some());
-        if others.iter().any(|boat| knows_the_stage(boat) && is_on_time(boat)) {
-            others.retain(is_on_time);
-        }
-        others
     }
 
     /// The subject of most of the falls, up to a moment that most boats of each side have reported on.

@@ -122,6 +122,20 @@ fn a_release_that_goes_straight_to_every_boat_in_a_storm_passes_only_once_the_bo
     }
 }
 
+/// A known limit: as far back as the boats remember, they have scored what they score on the release.
+#[test]
+#[should_panic(expected = "the sick release passed")]
+fn nor_does_it_pass_on_boats_that_started_in_the_storm() {
+    let mut fleet = Fleet::new(12);
+    for boat in &mut fleet.boats {
+        switch_on(boat, fleet.now);
+        boat.logbook.note_load(time(fleet.now), 1);
+    }
+    fleet.sail(300, |_| 0.7);
+    fleet.stage(12, &[], Style::ByHand);
+    assert!(!passes(&mut fleet, 1200, |_| 0.7), "the sick release passed");
+}
+
 /// Two canaries of five are too few for a recall.
 #[test]
 fn a_storm_that_takes_the_other_boats_down_to_the_sick_ones_passes_nothing() {
@@ -131,6 +145,15 @@ fn a_storm_that_takes_the_other_boats_down_to_the_sick_ones_passes_nothing() {
     assert!(!passes(&mut fleet, 400, |boat| if harmed.contains(&boat.id) { 0.7 } else { WELL }));
     assert!(!passes(&mut fleet, 3600, |_| 0.7));
     assert!(passes(&mut fleet, 300, |_| WELL), "it was a squall after all");
+}
+
+/// A known limit: these are the reports of a good release in a storm, which must not be held.
+#[test]
+#[should_panic(expected = "the sick release passed")]
+fn nor_does_a_storm_that_hides_the_sickness_from_the_start() {
+    let mut fleet = Fleet::new(30);
+    fleet.stage(5, &[], Style::ByHand);
+    assert!(!passes(&mut fleet, 1200, |_| 0.7), "the sick release passed");
 }
 
 #[test]
