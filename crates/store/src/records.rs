@@ -47,8 +47,9 @@ enum Entry {
         release: ReleaseId,
         checkpoint: Checkpoint,
     },
-    /// Version 0.1.0 wrote summaries as either of these. They are kept for good.
+    /// Only version 0.1.0 wrote these, which count as a `Proof` does.
     Summary(Bytes),
+    /// A summary that was a boat's only proof of some rollback. It is kept for good.
     Proof(Bytes),
     /// Like `Offered`, for a track other than the default one.
     TrackOffered(TrackName, Offered),
@@ -226,6 +227,10 @@ impl Records {
         self.tracks.iter_mut().filter_map(note).collect()
     }
 
+    pub fn save_proof(&mut self, summary: Bytes) -> io::Result<()> {
+        self.append([Entry::Proof(summary)].into_iter())
+    }
+
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = notes.iter().collect();
         retain(&mut self.log, drafts, |entry| match entry {
@@ -359,7 +364,7 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
         match entry {
             Kept::Record(bytes) => other_records.insert(bytes),
             Kept::Note(note) => other_notes.insert(note),
-            Kept::Summary(_) => continue,
+            Kept::Summary(_) | Kept::Hold(..) | Kept::HeldOn(..) => continue,
         };
     }
     records.iter().for_each(|bytes| _ = other_records.remove(bytes));

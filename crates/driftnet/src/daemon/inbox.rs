@@ -24,7 +24,11 @@ pub enum Input {
     Backhaul(driftnet_shore::backhaul::Input),
     Done(Done),
     Detector(Exit),
+    /// Something other than the node's last command may have changed what the track's detector has.
+    DetectorInDoubt(TrackName),
     Diagnosis(TrackName, Diagnosis),
+    /// What is left of a hold by the crew, which the second place was too slow to tell of at the start.
+    HeldFor(TrackName, Duration),
     Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(VerifiedCall),
     Position(Position),

@@ -12,6 +12,7 @@ mod addresses;
 pub mod backhaul;
 mod boat_logs;
 pub mod detector;
+mod detector_record;
 mod diagnosis;
 mod inbox;
 pub mod lease;
@@ -35,7 +36,7 @@ mod workers;
 
 use std::{
     collections::BTreeSet,
-    fs, io, mem,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Mutex, mpsc::Receiver},
@@ -57,6 +58,7 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     addresses::Addresses,
+    detector_record::DetectorRecord,
     inbox::{Inbox, Input, Post},
     operator::Operator,
     signers::Signers,
@@ -78,7 +80,9 @@ use crate::{
     probe::{Listener, ProbeKey},
     replica::{Replicas, last_second::Note},
     sockets::Sockets,
-    supervisor, timed, web,
+    supervisor, timed,
+    unsaved::Unsaved,
+    web,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,10 +106,12 @@ fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Res
         Role::Boat => last_config::load(config_file)?,
         Role::Shore => (last_config::load_as_written(config_file)?, None),
     };
-    let config = &match launcher {
+    let mut launcher = launcher.cloned();
+    let config = &match &mut launcher {
         Some(launcher) => launcher.prepare(config)?,
         None => config,
     };
+    let launcher = launcher.as_ref();
     memory::give_back_large_buffers();
     let _log = log::start(&config.log)?;
     if let Some(error) = &spoilt {
@@ -118,7 +124,11 @@ fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Res
     crate::panics::end_the_process();
     supervisor::adopt_orphans();
     launcher.iter().for_each(|launcher| supervisor::spare_until_end_of(launcher.briefing.pid));
-    let (station, inbox) = starting::guard(config, role, |data| start(config, role, launcher, data))?;
+    let mut handover = launcher.cloned().map(Handover::inherit);
+    let (mut station, inbox) = starting::guard(config, role, handover.as_mut(), |config, record, data| {
+        start(config, role, launcher, record, data)
+    })?;
+    station.handover = handover.inspect(|handover| handover.resume_listening(&mut station.node));
     let no_data = spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned();
     let tracks = station.node.ledgers().trust().tracks();
     no_data.map(|no_data| end_once_mounted(no_data, config.data.clone(), tracks)).transpose()?;
@@ -134,11 +144,12 @@ fn start(
     config: &Config,
     role: Role,
     launcher: Option<&Launcher>,
+    record: DetectorRecord,
     data: Data,
 ) -> Result<(ProtocolLoop, Inbox)> {
     let Data { lock, store, mut contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
-    mem::forget(lock);
+    lock.keep_for_good()?;
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
     launcher.map(|launcher| launcher.listen(post.clone())).transpose()?;
@@ -159,7 +170,7 @@ fn start(
     let dashboard = web::start(config, role == Role::Shore, &access);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
-    let leases = lease::LeaseWriter::start(&replicas, &tracks)?;
+    let (leases, holds) = lease::LeaseWriter::start(&replicas, &tracks, &post)?;
     let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
@@ -172,16 +183,15 @@ fn start(
     }
     last_config::keep(config, charter.to_vec())?;
 
-    let held_for = |&track| (track, lease::remaining(&config.data, Some(&config.second), track));
-    let holds = Vec::from_iter(tracks.iter().map(held_for));
-    let upgrader = Upgrader::new(launcher.cloned(), config, &mut contents);
+    let upgrader = Upgrader::new(launcher.cloned(), config, id, &mut contents)?;
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
     let station = ProtocolLoop {
-        handover: launcher.map(|launcher| Handover::new(launcher.clone(), config, &mut node)),
+        handover: None,
+        unsaved: (role == Role::Boat).then(|| Unsaved::of(config)),
         upgrader,
         node,
         id,
@@ -190,7 +200,7 @@ fn start(
         backhaul,
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
-        tracks: Tracks::start(config, role, is_planned, &name, &tracks, post)?,
+        tracks: Tracks::start(config, role, is_planned, &name, &tracks, record, post)?,
         operator: Operator::new(name.clone(), access),
         signers,
         boat_logs,
@@ -211,7 +221,7 @@ fn settings(
 ) -> Result<(String, Settings, Option<Credentials>)> {
     let folder = &config.identity;
     let (Nameplate { number, name }, credentials, retention) = match role {
-        Role::Boat => (Nameplate::read(folder)?, None, Retention::BOAT),
+        Role::Boat => (Nameplate::aboard(folder, trust)?, None, Retention::BOAT),
         Role::Shore => {
             let credentials = signers.credentials(identity::read_roster(folder, trust)?);
             (
@@ -225,11 +235,15 @@ fn settings(
     if let Err(error) = identity::check(folder, number, trust) {
         tracing::warn!(error = format!("{error:#}"), "this station's keys are not in order");
     }
+    let (frame_key, key, licence) = match role {
+        Role::Boat => identity::read_aboard(folder)?,
+        Role::Shore => identity::read_for_radio(folder)?,
+    };
     let settings = Settings {
         id: number,
-        frame_key: identity::read_frame_key(folder)?,
-        key: identity::read_station_key(folder)?,
-        licence: identity::read_licence(folder)?,
+        frame_key,
+        key,
+        licence,
         radio: config.radio.nominal(),
         strategy: config.strategy()?,
         sample_every: config

@@ -5,6 +5,7 @@
 
 mod corruption;
 mod health;
+mod holds;
 mod jobs;
 mod status;
 mod versions;
@@ -104,7 +105,7 @@ impl Track {
             builder: Builder::new(now, &link.radio),
             search: Search::default(),
             activator,
-            shore_hold: ShoreHold::resume(now, contents.hold.as_ref()),
+            shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
@@ -127,8 +128,7 @@ impl Track {
     pub fn handle_record(&mut self, shared: &mut Shared, record: &Record) {
         let Shared { link, out, ledger, .. } = shared;
         if self.only_relays && ledger.trust().is_run_by(self.name, link.id) {
-            self.only_relays = false;
-            self.suspect(link.now, ledger);
+            self.mind(link.now, ledger);
         }
         if let Content::Stage(stage) = &record.content {
             self.installed.note_order(stage, link.id);
@@ -136,6 +136,23 @@ impl Track {
             self.monitor.iter_mut().for_each(|monitor| monitor.handle_stage(link.now, stage));
         }
         self.activator.command(link.now, out, ledger, &mut self.installed);
+    }
+
+    /// From now on the boat answers for the track's detector, of which its disk may know nothing.
+    pub fn mind(&mut self, now: Time, ledger: &Ledger) {
+        if std::mem::take(&mut self.only_relays) {
+            self.suspect(now, ledger);
+        }
+    }
+
+    pub fn doubt_detector(&mut self) {
+        self.activator.doubt();
+    }
+
+    pub fn note_no_score(&mut self, now: Time) {
+        if !self.activator.is_changing() {
+            self.activator.handle_sample(now, false);
+        }
     }
 
     /// Call for each message from a neighbour.
@@ -148,6 +165,7 @@ impl Track {
         self.follow_shores_hold(shared);
         let Shared { link, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
+            self.activator.note_amendment(gossip.waking.amended_at(link.now));
             self.activator.note_fade(gossip.may_be_in_a_fade(link));
         }
         self.activator.command(link.now, out, ledger, &mut self.installed);
@@ -157,6 +175,10 @@ impl Track {
     pub fn handle_detector(&mut self, shared: &mut Shared, hook: Hook, answer: Answer) {
         let Shared { link, out, ledger, .. } = shared;
         self.activator.handle_detector(link.now, out, ledger, &mut self.installed, hook, answer);
+        // The detector has read the files after their verification, and they may have been corrupted in between.
+        if let Some(loaded) = self.activator.confirmed().filter(|_| hook.loads()) {
+            self.scrubber.doubt_model(loaded);
+        }
     }
 
     /// Holds the track for the length of the `lease`. The error names a version that the detector is already being
@@ -196,6 +218,10 @@ impl Track {
 
     pub fn resume_suspicion(&mut self, spent: Duration) {
         self.activator.resume_suspicion(spent);
+    }
+
+    pub fn verifies_urgently(&self) -> Option<bool> {
+        self.activator.verifies_urgently()
     }
 
     pub fn is_reverting(&self) -> bool {
