@@ -91,8 +91,10 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Err
 
 impl Rules {
     pub fn parse(self, labels: SelectionArgs, version: Version, shore: &Client) -> Result<(Watch, Picks)> {
-        let ledger = shore.ledger()?;
-        let newest = ledger.staged().find(|(release, _)| release.version == version);
+        let ledgers = shore.ledgers()?;
+        // Shore itself refuses an order on a track that it does not know.
+        let mut staged = ledgers.of(shore.track()).into_iter().flat_map(|ledger| ledger.staged());
+        let newest = staged.find(|(release, _)| release.version == version);
         let watch = self.applied_to(newest.map(|(_, stage)| Watch::of(&stage.plan)).unwrap_or_default())?;
         Ok((watch, Picks { pin: self.pin, exclude: self.exclude, labels: labels.into() }))
     }
