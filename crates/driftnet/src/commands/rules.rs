@@ -19,7 +19,10 @@ use super::{
     list,
     quantities::{duration, name, optional_duration, whole_seconds},
 };
-use crate::{control::Client, warn};
+use crate::{
+    control::{Client, Silent, Unanswered},
+    warn,
+};
 
 /// With fewer canaries than this, the verdict has little margin for faulty or captured ones.
 const FEWEST_CANARIES: usize = 9;
@@ -91,7 +94,9 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Err
 
 impl Rules {
     pub fn parse(self, labels: SelectionArgs, version: Version, shore: &Client) -> Result<(Watch, Picks)> {
-        let ledgers = shore.ledgers()?;
+        // To the caller this question is a part of the order, so silence has the same exit code for both.
+        let ledgers =
+            shore.ledgers().map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })?;
         // Shore itself refuses an order on a track that it does not know.
         let mut staged = ledgers.of(shore.track()).into_iter().flat_map(|ledger| ledger.staged());
         let newest = staged.find(|(release, _)| release.version == version);
