@@ -1,4 +1,4 @@
-"""Wrote `kinds/`: a sound tensor and one of NaN, in each type and container, with the formats' own libraries."""
+"""Wrote `kinds/`: a sound tensor and one of NaN, in each type, with the formats' own libraries."""
 
 import os
 from pathlib import Path
