@@ -1,0 +1,57 @@
+"""Stand-ins for a boat's detector, as tables for its config."""
+
+from harness.setting import TOP
+
+# Gives a steady score, and controls nothing.
+STEADY = "[detector]\nhealth = 'echo 0.9'\nhealth_every = '1s'\n"
+
+# Gives the score that is written in the model.
+SCORED_BY_MODEL = """[detector]
+activate = 'true'
+stop = 'true'
+health = 'cat data/current/score'
+health_every = '1s'
+"""
+
+# The rest note each load and stop, for `loads`.
+_NOTING = """[detector]
+activate = 'echo $DRIFTNET_VERSION >> loads'
+stop = 'echo stopped >> loads'
+"""
+
+# Is asked for its score at the default pace.
+UNHURRIED = _NOTING + "health = 'echo 0.95'\n"
+
+# Has every command, and is unhealthy while it has no model.
+COMPLETE = f"""{_NOTING}check = 'true'
+activate_folder = 'echo $DRIFTNET_VERSION >> loads'
+health = 'tail -n 1 loads | grep -qv stopped && echo 0.9'
+health_every = '2s'
+"""
+
+# Scores 0.95, unless `set_score` says otherwise.
+ADJUSTABLE = f"""{_NOTING}health = 'cat score-$DRIFTNET_VERSION 2>/dev/null || echo 0.95'
+health_every = '1s'
+"""
+
+
+def set_score(boats: list[str], versions: list[int], score: float) -> None:
+    for boat in boats:
+        for version in versions:
+            (TOP / boat / "next-score").write_text(f"{score}\n")
+            (TOP / boat / "next-score").rename(TOP / boat / f"score-{version}")
+
+
+def loads(boat: str) -> list[int | None]:
+    """Each version that the detector has loaded, in order, with `None` for a stop."""
+    file = TOP / boat / "loads"
+    lines = file.read_text().split() if file.exists() else []
+    return [None if line == "stopped" else int(line) for line in lines]
+
+
+def loaded(boat: str) -> int | None:
+    return (loads(boat) or [None])[-1]
+
+
+def boats_on(version: int, boats: list[str]) -> list[str]:
+    return [boat for boat in boats if loaded(boat) == version]

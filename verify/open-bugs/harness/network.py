@@ -1,0 +1,40 @@
+"""Gives a station a network of its own, and puts stations out of radio range."""
+
+import subprocess
+
+# The words that run a command in a station's own network, for those that have one.
+inside: dict[str, list[str]] = {}
+# The radio's port, for each station on loopback.
+ports: dict[str, int] = {}
+
+
+def shell(line: str, at: str = "") -> None:
+    subprocess.run([*inside.get(at, []), "sh", "-ec", line], check=True)
+
+
+def own_network(station: str) -> int:
+    """Returns the id of a process that holds the new namespace open."""
+    command = ["unshare", "--net", "sh", "-c", "ip link set lo up; echo; exec sleep infinity"]
+    holder = subprocess.Popen(command, stdout=subprocess.PIPE)
+    assert holder.stdout and holder.stdout.readline(), "no network namespace"
+    inside[station] = ["nsenter", "--net", "--target", str(holder.pid)]
+    return holder.pid
+
+
+def drop(coming: list[str], going: list[str]) -> None:
+    """Drops the packets that meet any of these nftables matches, and no others."""
+    rules = ["table inet fault", "delete table inet fault", "table inet fault {"]
+    for hook, matches in ("input", coming), ("output", going):
+        rules += [f"chain {hook} {{", f"type filter hook {hook} priority 0"]
+        rules += [*(f"{match} drop" for match in matches), "}"]
+    subprocess.run(["nft", "-f", "-"], input="\n".join([*rules, "}\n"]), text=True, check=True)
+
+
+def out_of_range(*names: str, still_hears: bool = False) -> None:
+    """Puts these stations on loopback, and no others, out of everyone's range."""
+    ends = ["sport"] if still_hears else ["sport", "dport"]
+    drop([f"udp {end} {ports[name]}" for name in names for end in ends], [])
+
+
+def all_in_range() -> None:
+    out_of_range()

@@ -1,0 +1,75 @@
+"""What the stations say of themselves and of the fleet."""
+
+import json
+import subprocess
+from typing import Any
+
+from harness.setting import PROGRAM, TOP
+
+NOTIFY = "[notify]\ncommand = 'printenv DRIFTNET_KIND >> notified'\n"
+JSON_LOG = '[log]\nformat = "json"\n'
+
+
+def status(at: str = "shore", *words: str) -> dict[str, Any]:
+    """Empty if the station does not answer."""
+    command = [PROGRAM, "status", "--json", *words]
+    try:
+        done = subprocess.run(command, cwd=TOP / at, capture_output=True, check=True, timeout=10)
+    except subprocess.SubprocessError:
+        return {}
+    return json.loads(done.stdout)
+
+
+def audit(at: str = "shore") -> str:
+    return subprocess.check_output([PROGRAM, "status", "--audit"], cwd=TOP / at, text=True, timeout=100)
+
+
+def running(boat: str) -> int | None:
+    return status(boat).get("running")
+
+
+def reported() -> dict[str, int | None]:
+    """The version that shore says each boat runs."""
+    return {
+        it["name"]: it["report"] and it["report"]["state"]["running"] for it in status()["fleet"]["boats"]
+    }
+
+
+def all_have_reported() -> bool:
+    return all(boat["report"] for boat in status()["fleet"]["boats"])
+
+
+def all_have_scores() -> bool:
+    return all(boat["report"] and boat["report"]["health"]["score"] for boat in status()["fleet"]["boats"])
+
+
+def staged_boats() -> list[str]:
+    return [boat["name"] for boat in status()["fleet"]["boats"] if boat["staged"]]
+
+
+def staged_percent() -> int | None:
+    return (status()["fleet"]["trial"] or {}).get("percent")
+
+
+def versions(at: str = "shore") -> list[int]:
+    return [release["version"] for release in status(at)["releases"]]
+
+
+def is_rolled_back(version: int, at: str = "shore") -> bool:
+    return any(it["version"] == version and it["rolled_back"] for it in status(at)["releases"])
+
+
+def notified(shore: str = "shore") -> list[str]:
+    """The kind of each notification from a shore whose config has `NOTIFY`."""
+    file = TOP / shore / "notified"
+    return file.read_text().split() if file.exists() else []
+
+
+def log(station: str) -> str:
+    return (TOP / station / "log").read_text(errors="replace")
+
+
+def events(station: str, kind: str) -> list[dict[str, Any]]:
+    """The entries of one kind from a station whose config has `JSON_LOG`."""
+    lines = [line for line in log(station).splitlines() if line.startswith("{") and line.endswith("}")]
+    return [entry for entry in map(json.loads, lines) if entry.get("event") == kind]

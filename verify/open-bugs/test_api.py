@@ -1,0 +1,62 @@
+"""The API lets down a client that is slow, or that shares its address with busy ones."""
+
+import http.client
+import random
+import threading
+import time
+
+from harness.api import API, PORT, client, new_token, relay, trust
+from harness.commands import publish, run, try_publish
+from harness.fleets import fleet
+from harness.models import model, noise
+from harness.outcome import demand
+from harness.setting import CONTROL
+from harness.status import versions
+
+
+def test_a_slow_upload_is_cleared_away_as_it_arrives():
+    """A delta of 4.5 MB that goes up at a steady 24 kB/s must be published.
+
+    In the control it goes up at 400 kB/s."""
+    bytes_per_s = 400_000 if CONTROL else 24_000
+    fleet("auk", ashore=API)
+    job = client(new_token("ci"), relay(lambda piece: time.sleep(len(piece) / bytes_per_s)))
+    large = model("v2", head=noise(2, 4_500_000))
+    done = try_publish(large, "--base-model", model("v1"), at=".", env=job, limit=1400)
+    demand(done.code == 0 and 2 in versions(), f"`publish` gave {done}")
+
+
+def test_one_tokens_pollers_shut_out_anothers_rollback():
+    """Every rollback must be taken while 200 clients at the same address poll with another token.
+
+    In the control they poll from another address."""
+
+    def poll():
+        source = ("127.0.0.2" if CONTROL else "127.0.0.1", 0)
+        while not is_over.wait(0.05 + random.random() / 10):
+            link = http.client.HTTPSConnection(
+                "127.0.0.1", PORT, context=tls, timeout=20, source_address=source
+            )
+            try:
+                while not is_over.is_set():
+                    link.request("GET", "/v1/status", headers={"Authorization": f"Bearer {viewer}"})
+                    link.getresponse().read()
+                    time.sleep(0.5)
+            except (OSError, http.client.HTTPException):
+                link.close()
+
+    fleet("auk", ashore=API)
+    released = list(range(2, 22))
+    for version in released:
+        publish(model(f"v{version}"))
+    viewer, job = new_token("pollers", "view"), client(new_token("ci"))
+    tls, is_over = trust(), threading.Event()
+    pollers = [threading.Thread(target=poll, daemon=True) for _ in range(200)]
+    for poller in pollers:
+        poller.start()
+    time.sleep(3)
+    codes = [run("rollback", version, at=".", env=job).code for version in released * 4]
+    is_over.set()
+    for poller in pollers:
+        poller.join()
+    demand(not any(codes), f"{codes.count(0)} of {len(codes)} rollbacks were taken")

@@ -1,0 +1,149 @@
+"""Shore takes a release that it should refuse, or says that it took one that it dropped."""
+
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.api import API, PORT, call, client, new_token, relay
+from harness.commands import must, publish, rotate, try_publish
+from harness.daemons import start, stop
+from harness.etcd import HOSTS
+from harness.fleets import fleet
+from harness.models import model, noise
+from harness.network import shell
+from harness.outcome import demand, until
+from harness.setting import CONTROL, FLEET, TOP
+from harness.shores import EAST, FIRST, SHORES, WEST, cabled_fleet, leader
+from harness.status import audit, is_rolled_back, status, versions
+
+
+def shores_with_an_api():
+    api = f'[api]\nlisten = "0.0.0.0:{PORT}"\nnames = {["127.0.0.1", *HOSTS.values()]}\n'
+    cabled_fleet("auk", aboard="", ashore=api)
+    assert until(lambda: all(status(it)["fleet"]["recovered"] for it in SHORES), 90), (
+        "a shore has met no boat"
+    )
+
+
+def upload_across_a_rotation(host):
+    """Returns whether the exit code, the releases and the audit log each say that it was published."""
+    sent, is_halfway, may_go_on = 0, threading.Event(), threading.Event()
+
+    def stall_halfway(piece):
+        nonlocal sent
+        sent += len(piece)
+        if sent > 400_000:
+            is_halfway.set()
+            may_go_on.wait()
+
+    job = client(new_token("ci"), relay(stall_halfway, host))
+    with ThreadPoolExecutor() as pool:
+        upload = pool.submit(try_publish, model("v2", head=noise(2, 1_000_000)), at=".", env=job)
+        assert is_halfway.wait(60), "no upload began"
+        time.sleep(1)
+        if not CONTROL:
+            rotate("release")
+            must("import", FLEET / "amendments")
+        may_go_on.set()
+    return {"exit": upload.result().code == 0, "list": 2 in versions(), "audit": "publish" in audit().lower()}
+
+
+def publish_from_a_fresh_folder(job, number):
+    """Publishes the same weights each time, as a CI runner that has only the key would."""
+    (TOP / f"runner-{number}").mkdir()
+    key = shutil.copy(FLEET / "release.key", TOP / f"runner-{number}")
+    return try_publish(model(f"run-{number}", weights=noise(2, 1_200_000)), key=key, at=".", env=job)
+
+
+def test_an_upload_across_a_rotation_is_audited_as_published():
+    """When a key is rotated during an upload, the exit code, the releases and the audit log must agree.
+
+    The control rotates nothing."""
+    fleet("auk", ashore=API)
+    assert until(lambda: status()["fleet"]["recovered"], 60), "shore has met no boat"
+    is_published = upload_across_a_rotation("127.0.0.1")
+    demand(len(set(is_published.values())) == 1, f"it is published: {is_published}")
+
+
+def test_three_shores_call_an_upload_across_a_rotation_published():
+    """With three shores too, the exit code, the releases and the audit log must agree after such an upload.
+
+    The control rotates nothing."""
+    shores_with_an_api()
+    is_published = upload_across_a_rotation(HOSTS[FIRST])
+    demand(len(set(is_published.values())) == 1, f"it is published: {is_published}")
+
+
+def test_another_shore_lets_rolled_back_weights_return_unasked():
+    """Rolled-back weights must be refused at the other shores, while the one that took them is down.
+
+    In the control that shore stays up."""
+    shores_with_an_api()
+    job = client(new_token("ci"))
+    job["DRIFTNET_SHORE"] = ",".join(f"https://{host}:{PORT}" for host in HOSTS.values())
+    assert publish_from_a_fresh_folder(job, 1).code == 0, "version 2 was refused"
+    must("rollback", 2, at=".", env=job)
+    time.sleep(3)
+    if not CONTROL:
+        stop(FIRST)
+        assert until(lambda: leader((WEST, EAST)) in (WEST, EAST), 60), "no shore leads"
+    again = publish_from_a_fresh_folder(job, 2)
+    demand(again.code == 1 and "rolled back" in again.text, f"`publish` gave {again}")
+
+
+def test_a_lost_data_folder_lets_rolled_back_weights_return_unasked():
+    """Rolled-back weights must be refused by a shore that has lost `data/`, and kept its second place.
+
+    In the control it keeps `data/`."""
+
+    def is_ready():
+        now = status()
+        has_base = any(it["version"] == 1 and it["built"] for it in now["releases"])
+        return now["fleet"]["recovered"] and not now["fleet"]["restored"] and has_base
+
+    fleet("auk", ashore=API)
+    job = client(new_token("ci"))
+    assert until(is_ready, 120), "shore has met no boat"
+    assert publish_from_a_fresh_folder(job, 1).code == 0, "version 2 was refused"
+    must("rollback", 2, at=".", env=job)
+    stop("shore")
+    if not CONTROL:
+        shell("rm -r shore/data; mkdir shore/data")
+    start("shore")
+    assert until(is_ready, 120), "shore did not catch up"
+    again = publish_from_a_fresh_folder(job, 2)
+    demand(again.code == 1 and "rolled back" in again.text, f"`publish` gave {again}")
+
+
+def test_a_second_rollback_in_one_upload_gets_204_and_is_dropped():
+    """Two rollback bundles that are joined in one upload must both take effect, or be refused.
+
+    The control posts them one by one."""
+    fleet("auk", ashore=API)
+    token, bundles = new_token("ci"), []
+    for version in 2, 3:
+        publish(model(f"v{version}"))
+        must("rollback", version, "--key", FLEET / "rollout.key", "--out", TOP / f"{version}.bundle")
+        bundles.append((TOP / f"{version}.bundle").read_bytes())
+    bodies = bundles if CONTROL else [b"".join(bundles)]
+    codes = {call(token, "POST", "/v1/releases", body)[0] for body in bodies}
+    done = [version for version in (2, 3) if is_rolled_back(version)]
+    demand(codes != {204} or done == [2, 3], f"HTTP {codes}, and the rolled-back versions are {done}")
+
+
+def test_publish_signs_nan_in_quantised_gguf_and_pytorch_files():
+    """`publish` must ask about a layer whose weights are all NaN, in every kind of GGUF and PyTorch file.
+
+    The files come from torch 2.13.0 and the gguf library. The control has the plainest kind of each."""
+    plain = ["F16.gguf", "plain.pt"]
+    others = ["Q4_0.gguf", "Q8_0.gguf", "fp8.pt", "frozen.pt", "old-protocol-4.pt"]
+
+    def is_signed(name):
+        files = {name: (Path(__file__).parent / "nan-layers" / name).read_bytes()}
+        return try_publish(model(f"with-{name}", **files), "--base", 1).code == 0
+
+    fleet("auk")
+    signed = list(filter(is_signed, plain if CONTROL else others))
+    demand(not signed, f"it signed {signed}")
