@@ -7,7 +7,7 @@ from harness.api import API, call, new_token
 from harness.commands import must, publish, rotate, run, stage_for_all, try_publish
 from harness.daemons import kill, start
 from harness.etcd import kill_members, start_members, wipe_members
-from harness.fleets import edit_config, fleet, restore_shore
+from harness.fleets import config, fleet, restore_shore
 from harness.models import current, model, retrained
 from harness.network import all_in_range, out_of_range
 from harness.outcome import demand, until
@@ -91,6 +91,7 @@ def test_a_restored_shore_on_an_empty_etcd_uses_a_number_twice():
     (TOP / "job").mkdir()
     jobs_key = shutil.copy(FLEET / "release.key", TOP / "job")
     must("backup", TOP / "backup")
+    lone_config = config(FIRST).read_text().replace(BACKHAUL_TABLE, "")
     publish(retrained("v2"))
     stage_for_all(2)
     assert until(lambda: current("auk") == "v2", 60), "auk did not take version 2"
@@ -99,7 +100,7 @@ def test_a_restored_shore_on_an_empty_etcd_uses_a_number_twice():
     wipe_members(*SHORES)
     restore_shore(TOP / "backup")
     if CONTROL:
-        edit_config(FIRST, BACKHAUL_TABLE, "")
+        config(FIRST).write_text(lone_config)
         for file in (TOP / FIRST / "identity").glob("etcd*"):
             file.unlink()
     unplug(FIRST, RADIO)

@@ -9,7 +9,7 @@ STEADY = "[detector]\nhealth = 'echo 0.9'\nhealth_every = '1s'\n"
 SCORED_BY_MODEL = """[detector]
 activate = 'true'
 stop = 'true'
-health = 'cat data/current/score'
+health = 'read score < data/current/score && echo $score'
 health_every = '1s'
 """
 
@@ -23,14 +23,16 @@ stop = 'echo stopped >> loads'
 UNHURRIED = _NOTING + "health = 'echo 0.95'\n"
 
 # Has every command, and is unhealthy while it has no model.
-COMPLETE = f"""{_NOTING}check = 'true'
+COMPLETE = f"""{_NOTING}
+check = 'true'
 activate_folder = 'echo $DRIFTNET_VERSION >> loads'
-health = 'tail -n 1 loads | grep -qv stopped && echo 0.9'
+health = 'while read line; do last=$line; done < loads && [ $last != stopped ] && echo 0.9'
 health_every = '2s'
 """
 
 # Scores 0.95, unless `set_score` says otherwise.
-ADJUSTABLE = f"""{_NOTING}health = 'cat score-$DRIFTNET_VERSION 2>/dev/null || echo 0.95'
+ADJUSTABLE = f"""{_NOTING}
+health = 'read score 2>/dev/null < score-$DRIFTNET_VERSION || score=0.95; echo $score'
 health_every = '1s'
 """
 

@@ -25,12 +25,6 @@ def config(station: str) -> Path:
     return TOP / station / "driftnet.toml"
 
 
-def edit_config(station: str, old: str, new: str) -> None:
-    text = config(station).read_text()
-    assert old in text, f"the config of {station} lacks {old!r}"
-    config(station).write_text(text.replace(old, new))
-
-
 def radio_table(own: str, near: Iterable[str], rate: str) -> str:
     others = json.dumps([address for address in near if address != own])
     return f'[radio]\nkind = "links"\nrate = "{rate}"\nbind = "{own}"\nneighbours = {others}\n'
