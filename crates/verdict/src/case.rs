@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 
 use crate::{
-    Clock, Measurements, Plan, Stage,
+    Clock, Measurements, Plan, Shortfall, Stage,
     constants::{FRESH_S, LOST_AFTER_S},
     measurements::Tag,
     plan::{in_order, newest_planned},
@@ -18,12 +18,17 @@ pub struct Case<'a> {
     pub in_transit_until: Clock,
     /// Every stage of the release, in any order.
     pub stages: &'a [Stage<'a>],
+    /// The stages of newer releases: of the live ones, and of those that are rolled back.
+    pub newer: &'a [Stage<'a>],
+    pub newer_rolled_back: &'a [Stage<'a>],
     /// Every enrolled boat, in any order.
     pub boats: &'a [Boat<'a>],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.
     pub next_size: Option<usize>,
     /// Whether shore has already noted that the newest stage passed. Reports are then wanted only for a recall.
     pub has_passed: bool,
+    /// Those of the last finding on the release.
+    pub shortfalls: &'a [Shortfall],
 }
 
 /// One boat, as its latest report shows it.
@@ -45,8 +50,19 @@ pub enum Runs {
     Rejected,
     /// The boat is trying its previous version, and has no result yet.
     Testing,
-    /// The boat is on `hold`, or has moved on to a newer version. Such a boat is no evidence, and raises no alert.
-    Excused,
+    /// The boat is on `hold`. It raises no alert, and leaves every count.
+    Held,
+    /// The boat has moved on to a newer version.
+    Newer,
+    /// The boat was last heard on a version that is rolled back, so nobody knows what it runs.
+    Unknown,
+}
+
+impl Runs {
+    /// Whether the boat's measurements tell of the release, or of the weather.
+    pub fn is_evidence(self) -> bool {
+        !matches!(self, Self::Held | Self::Newer | Self::Unknown)
+    }
 }
 
 /// A case, arranged for looking things up.
@@ -66,18 +82,18 @@ impl<'a> Scene<'a> {
         let stages = in_order(case.stages);
         let highest = case.boats.iter().map(|boat| boat.id.0).max().unwrap_or(0);
         let mut by_number = vec![None; usize::from(highest) + 1];
-        for boat in case.boats.iter().filter(|boat| boat.runs != Runs::Excused) {
+        for boat in case.boats.iter().filter(|boat| boat.runs.is_evidence()) {
             by_number[usize::from(boat.id.0)] = Some(boat);
         }
         Some(Self { case, plan: stages.last()?.plan, planned: newest_planned(&stages), stages, by_number })
     }
 
-    /// `None` if the boat is excused, or no longer enrolled.
+    /// `None` if the boat is no evidence, or no longer enrolled.
     pub fn boat(&self, id: BoatId) -> Option<&'a Boat<'a>> {
         *self.by_number.get(usize::from(id.0))?
     }
 
-    /// The boats that are not excused, by number.
+    /// The boats that are evidence, by number.
     pub fn boats(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         self.by_number.iter().flatten().copied()
     }
@@ -120,12 +136,26 @@ impl<'a> Scene<'a> {
         }
         let last_word = boat.measurements.map_or(Clock(0), |it| it.until);
         let heard = mates.iter().filter_map(|mate| self.fresh(mate));
-        // Until a mate hears of this release, it also names boats that it lost earlier.
-        let knows_the_release =
-            |mate: &&Measurements| (0..self.stages.len()).any(|stage| mate.since(self.tag(stage)).is_some());
-        heard
-            .filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id))
-            .filter(knows_the_release)
-            .count()
+        // Until a mate hears that this release has staged the boat, it may name it for a silence that began earlier.
+        let staged = self.stages.iter().position(|stage| stage.includes(boat.id)).unwrap_or(0);
+        let knows_the_stage = |mate: &&Measurements| {
+            (staged..self.stages.len()).any(|stage| mate.since(self.tag(stage)).is_some())
+        };
+        let have_lost_it = heard.filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id));
+        let witnesses = have_lost_it.filter(knows_the_stage).count();
+        if witnesses > 0 && self.may_have_moved_on(boat) { 0 } else { witnesses }
+    }
+
+    /// Whether the boat may have loaded a newer release since its last report. A boat drops a release's baselines when it
+    /// hears of the rollback.
+    fn may_have_moved_on(&self, boat: &Boat) -> bool {
+        let has_outlived = |stage: &Stage| {
+            let signed_at = stage.plan.signed_at;
+            boat.measurements.is_some_and(|it| {
+                it.until.since(signed_at) > FRESH_S && it.since(Tag::of_stage(signed_at)).is_none()
+            })
+        };
+        self.case.newer.iter().any(|stage| stage.includes(boat.id))
+            || self.case.newer_rolled_back.iter().any(|stage| stage.includes(boat.id) && !has_outlived(stage))
     }
 }

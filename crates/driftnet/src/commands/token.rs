@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use driftnet_release::TrackName;
-use driftnet_shore::{Order, Role, ShoreView};
+use driftnet_shore::{Order, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::{
     ToSchema,
@@ -27,7 +27,7 @@ pub enum Token {
         #[command(flatten)]
         station: ClientArgs,
     },
-    /// List the valid tokens
+    /// List the tokens that are not revoked
     List(ClientArgs),
     /// Make a token worthless, at once
     Revoke {
@@ -35,6 +35,8 @@ pub enum Token {
         #[command(flatten)]
         station: ClientArgs,
     },
+    /// After a restore, accept the suspended tokens again. First revoke any that was revoked after the backup
+    Confirm(ClientArgs),
 }
 
 #[derive(Args, Deserialize, ToSchema)]
@@ -69,12 +71,14 @@ struct Listed {
     role: Role,
     made_unix_s: u64,
     made_by: Option<String>,
+    /// Shore was restored, and refuses the token until `driftnet token confirm`.
+    suspended: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct Revoked {
     revoked: String,
-    /// The shores that may not have heard of it. They honour the token until they do.
+    /// The shores that have not said that they heard of it. They may honour the token until they do.
     out_of_touch: Vec<String>,
 }
 
@@ -85,7 +89,10 @@ fn role_schema() -> ObjectBuilder {
 
 impl Token {
     pub fn station(&self) -> &ClientArgs {
-        let (Self::Create { station, .. } | Self::List(station) | Self::Revoke { station, .. }) = self;
+        let (Self::Create { station, .. }
+        | Self::List(station)
+        | Self::Confirm(station)
+        | Self::Revoke { station, .. }) = self;
         station
     }
 
@@ -99,11 +106,15 @@ impl Token {
                 format.tell(&created, token)
             }
             Self::List(_) => format.print(&list(&shore)?),
+            Self::Confirm(_) => {
+                shore.on_track(TrackName::DEFAULT).order(Order::ConfirmTokens)?;
+                format.print(&list(&shore)?)
+            }
             Self::Revoke { name, .. } => {
                 let revoked = revoke(&shore, name)?;
                 if !revoked.out_of_touch.is_empty() {
                     warn(format_args!(
-                        "Warning: the token can still look and roll back at shores that are out of touch with this one: {}. \
+                        "Warning: the token may still work at these shores, which have not said that they heard of this: {}. \
                          Revoke it there too.",
                         super::list(&revoked.out_of_touch)
                     ));
@@ -125,23 +136,20 @@ impl NewToken {
 }
 
 pub fn list(shore: &Client) -> Result<Tokens> {
-    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by }| Listed {
+    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by, is_suspended, .. }| Listed {
         name,
         role,
         made_unix_s,
         made_by,
+        suspended: is_suspended,
     };
     Ok(Tokens { tokens: shore.tokens()?.into_iter().map(listed).collect() })
 }
 
 pub fn revoke(shore: &Client, name: String) -> Result<Revoked> {
     let shores = shore.on_track(TrackName::DEFAULT).order(Order::RevokeToken(name.clone()))?.shores;
-    let is_shared = shores.first().is_none_or(|here| here.has_shared_all);
-    let may_not_know = |it: &ShoreView| !is_shared || it.unreachable_s.is_some() || it.trouble.is_some();
-    Ok(Revoked {
-        revoked: name,
-        out_of_touch: shores.into_iter().skip(1).filter(may_not_know).map(|it| it.name).collect(),
-    })
+    let unheard = shores.into_iter().filter(|it| !it.is_here && !it.has_revoked.contains(&name));
+    Ok(Revoked { out_of_touch: unheard.map(|it| it.name).collect(), revoked: name })
 }
 
 impl fmt::Display for Tokens {
@@ -150,9 +158,13 @@ impl fmt::Display for Tokens {
             return write!(f, "There are no tokens. `driftnet token create` makes one.");
         };
         write!(f, "{:width$}  ROLE     MADE                  BY", "NAME")?;
-        self.tokens.iter().try_for_each(|Listed { name, role, made_unix_s, made_by }| {
+        self.tokens.iter().try_for_each(|Listed { name, role, made_unix_s, made_by, suspended }| {
             let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*made_unix_s));
-            write!(f, "\n{name:width$}  {role:7}  {made}  {}", shown(made_by.as_deref().unwrap_or_default()))
+            let (by, mark) = (
+                shown(made_by.as_deref().unwrap_or_default()),
+                if *suspended { "  (suspended)" } else { "" },
+            );
+            write!(f, "\n{name:width$}  {role:7}  {made}  {by}{mark}")
         })
     }
 }

@@ -87,13 +87,39 @@ fn even_if_it_can_never_be_written() {
 }
 
 #[test]
-#[should_panic(expected = "the guard passed it")]
-fn one_that_does_not_answer_is_as_good_as_lost() {
+fn one_that_cannot_be_read_keeps_a_detector_from_starting_by_itself() {
     let (harbour, disk) = (after_a_rollback(), FaultyDisk::new());
-    bring_back(&harbour, "a");
-    let _hung = disk.fault(Calls::READ, "a/second/records", Effect::Hang);
-    let guard = harbour.run_with(disk.driftnet(), "guard --config a/driftnet.toml");
-    assert!(!guard.status.success(), "the guard passed it");
+    for effect in [Effect::Hang, EIO] {
+        bring_back(&harbour, "a");
+        let _fault = disk.fault(Calls::READ, "a/second/records", effect);
+        let guard = harbour.run_with(disk.driftnet(), "guard --config a/driftnet.toml");
+        assert!(!guard.status.success(), "the guard passed it");
+        assert!(!harbour.run_with(disk.driftnet(), "recover --config a/driftnet.toml").status.success());
+        assert!(!harbour.is_current("a", 2));
+    }
+}
+
+#[test]
+fn guard_looks_at_the_link_though_the_daemon_vouches_for_a_version() {
+    let mut harbour = after_a_rollback();
+    harbour.start("a");
+    harbour.wait_running("a", 1);
+    fs::rename(harbour.path("a/data"), harbour.path("a/newer")).unwrap();
+    fs::rename(harbour.path("a/old"), harbour.path("a/data")).unwrap();
+    let passes = harbour.run("guard --config a/driftnet.toml").status.success();
+    assert!(!passes || !harbour.is_current("a", 2), "the guard passed it");
+}
+
+#[test]
+fn shore_signs_a_summary_and_boats_pass_it_on() {
+    let harbour = Harbour::running(&["a", "b"]);
+    (2..=3).for_each(|version| harbour.publish(version));
+    (2..=3).for_each(|version| _ = harbour.at_shore(&format!("rollback {version}")));
+    harbour.wait_until("the far boat has it", || {
+        let summary =
+            driftnet_release::Summary::claimed(&fs::read(harbour.path("b/data/summary")).unwrap_or_default());
+        summary.is_some_and(|it| it.versions().map(|version| version.0).eq([2, 3]))
+    });
 }
 
 #[test]

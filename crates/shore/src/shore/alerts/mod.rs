@@ -32,11 +32,11 @@ impl Shore {
             self.recalled().map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
+            self.token_alert(),
             self.unknown_boats(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.lacks_rollout_key().then_some(Alert::NoRolloutKey),
             self.signer_failure().map(|why| Alert::SignerFails(why.into())),
-            self.failed_recall().map(Alert::CannotRecall),
             self.node.cannot_save().map(|_| Alert::CannotSave),
             self.state.track(self.track).steering.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
@@ -47,6 +47,7 @@ impl Shore {
         of_fleet
             .into_iter()
             .flatten()
+            .chain(self.failed_recalls().into_iter().map(Alert::CannotRecall))
             .chain(self.lost_bytes())
             .chain(self.judging.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(cloned)

@@ -4,14 +4,19 @@
 //! - `archives`: the volumes that have left those logs are copied from shore to shore.
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
-//! - `charge`: which shore judges the fleet and signs the missing-report lists.
+//! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
+//! - `company`, `clocks`: the other shores that are known, and the one clock that they all go by.
+//! - `charge`: which shore leads, judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
 mod archives;
 mod charge;
+mod clocks;
+mod company;
 mod confirming;
 mod orders;
 mod replication;
+mod revocations;
 mod strays;
 mod view;
 
@@ -25,14 +30,17 @@ use crate::{
     backhaul::{Body, Input, Message, Output, Standing},
     keys::Membership,
     log::shared::SharedLog,
-    timers::FIRST_READ_TIMEOUT,
 };
 
 #[derive(Default)]
 pub(crate) struct Cluster {
     name: String,
     is_founder: bool,
+    /// Since when every shore has been connected, and none has filled the empty log.
+    unfilled_since: Option<Time>,
     log: SharedLog,
+    /// Whether this run has ever read a complete log to its end.
+    has_read_log: bool,
     /// What this shore had when the shared log was last found to lack none of it.
     shared_up_to: Option<replication::Mark>,
     archives: archives::ArchiveCopier,
@@ -40,25 +48,32 @@ pub(crate) struct Cluster {
     unconfirmed: Vec<confirming::InForce>,
     /// The records that came without an entry and are not in the shared log, with when each came.
     heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
+    revocations: revocations::Revocations,
     charge: charge::Charge,
-    /// The name of each other shore that has been heard since the start, and when it last was.
-    seen: BTreeMap<BoatId, (String, Time)>,
-    /// The addresses of the shores that have not been heard.
-    unanswered: Vec<String>,
+    company: company::Company,
+    pedigree: clocks::Pedigree,
     /// The longest log that a connected shore has told of.
     longest_heard: u64,
-    /// Whether this shore is fit to sign stages.
+    /// Whether this shore asks for the lead.
     wants_lead: bool,
 }
 
 impl Cluster {
     /// Counts this shore, and the others that it has heard since its start.
     pub fn shores(&self) -> usize {
-        1 + self.seen.len()
+        1 + self.company.seen.len()
     }
 
     pub fn new(Membership { name, is_founder }: Membership) -> Self {
         Self { name, is_founder, ..Self::default() }
+    }
+
+    fn handle_connected(&mut self, now: Time, peer: BoatId) {
+        self.archives.handle_connected(peer);
+        if peer.is_shore() {
+            self.charge.has_missed_reports = true;
+            self.company.note_connected(now, peer, None);
+        }
     }
 }
 
@@ -69,14 +84,22 @@ impl Shore {
         self.now = now;
         let needs_review = match (input, &mut self.cluster) {
             (Input::Log(reply), Some(_)) => return self.handle_log_reply(reply),
-            (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
+            (Input::Unanswered(addresses), Some(cluster)) => return cluster.company.unanswered = addresses,
             (Input::Message(from, Message(Body::Archive(message))), Some(_)) if from.is_shore() => {
                 return self.handle_archive_message(from, message);
             }
+            (Input::Message(from, Message(Body::Revoked(note))), Some(_)) if from.is_shore() => {
+                self.handle_revoked(from, note);
+                true
+            }
+            (Input::Message(from, Message(Body::Clock(reading))), Some(_)) if from.is_shore() => {
+                return self.handle_clock(from, reading);
+            }
             (input, cluster) => {
-                if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
-                    cluster.charge.has_missed_reports |= peer.is_shore();
-                    cluster.archives.handle_connected(*peer);
+                match (&input, cluster) {
+                    (&Input::Connected(peer), Some(cluster)) => cluster.handle_connected(now, peer),
+                    (&Input::Disconnected(peer), Some(cluster)) => cluster.company.note_dropped(now, peer),
+                    _ => {}
                 }
                 self.backhaul.handle(now, &mut self.node, input)
             }
@@ -88,6 +111,7 @@ impl Shore {
     }
 
     pub(crate) fn poll_backhaul(&mut self) -> Option<Output> {
+        self.drop_own_draft_after_failure();
         self.backhaul.poll_output().or_else(|| {
             let cluster = self.cluster.as_mut()?;
             cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
@@ -98,14 +122,19 @@ impl Shore {
     pub(crate) fn review_peers(&mut self) {
         if let Some(cluster) = &mut self.cluster {
             for (id, peer) in self.backhaul.shores() {
-                cluster.seen.insert(id, (peer.name.clone(), self.now));
+                cluster.company.note_connected(self.now, id, Some(&peer.name));
             }
+            cluster.revocations.forget_old(self.now);
             let longest = self.backhaul.shores().map(|(_, peer)| peer.log_length).max().unwrap_or(0);
             if std::mem::replace(&mut cluster.longest_heard, longest) != longest
                 && longest > cluster.log.length()
             {
                 cluster.log.read_now();
             }
+            if self.backhaul.is_hello_due(self.now) {
+                self.tell_clock();
+            }
+            self.found_log_again_if_lost();
             self.review_charge();
             self.review_orders();
             self.review_archives();
@@ -116,15 +145,14 @@ impl Shore {
 
     /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
     pub(crate) fn may_steer(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
+        self.cluster
+            .as_ref()
+            .is_none_or(|it| self.leads() && !it.log.has_draft() && self.desk.queue.is_empty())
     }
 
-    /// Whether this shore has yet to catch up after its start. Its disk may be old, and lack the revocation of a token.
-    pub(crate) fn is_reading_shared_log(&self) -> bool {
-        self.cluster.as_ref().is_some_and(|Cluster { log, .. }| {
-            let is_under_way = log.length() > 0 && log.failure.is_none();
-            log.current_as_of.is_none() && (is_under_way || self.now - self.started < FIRST_READ_TIMEOUT)
-        })
+    /// Whether this shore has every revocation from before its start. One of several may have been off, or have an old disk.
+    pub(crate) fn knows_of_revocations(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|it| it.has_read_log)
     }
 
     pub(crate) fn leads(&self) -> bool {
