@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness.api import API, PORT, call, client, new_token, relay
+from harness.api import API, PORT, call, client, confirm_tokens, new_token, relay
 from harness.commands import must, publish, rotate, try_publish
 from harness.daemons import start, stop
 from harness.etcd import HOSTS
@@ -113,6 +113,7 @@ def test_a_lost_data_folder_lets_rolled_back_weights_return_unasked():
         shell("rm -r shore/data; mkdir shore/data")
     start("shore")
     assert until(is_ready, 120), "shore did not catch up"
+    confirm_tokens()
     again = publish_from_a_fresh_folder(job, 2)
     demand(again.code == 1 and "rolled back" in again.text, f"`publish` gave {again}")
 

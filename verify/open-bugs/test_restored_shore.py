@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness.api import API, call, new_token
+from harness.api import API, call, confirm_tokens, new_token
 from harness.commands import must, publish, rotate, run, stage_for_all, try_publish
 from harness.daemons import kill, start
 from harness.etcd import kill_members, start_members, wipe_members
@@ -59,6 +59,7 @@ def test_a_restored_shore_publishes_by_api_before_it_meets_a_boat():
 
     def pipeline(tag):
         code, records = call(token, "GET", "/v1/records")
+        assert code != 401, "the token was refused"
         if code == 200:
             (TOP / "records").write_bytes(records)
             must(*sign_from_records(tag))
@@ -75,6 +76,7 @@ def test_a_restored_shore_publishes_by_api_before_it_meets_a_boat():
         out_of_range("shore")
     start("shore")
     assert until(lambda: status()["fleet"]["restored"] != CONTROL, 60), "shore is in the wrong state"
+    confirm_tokens()
     pipeline("second")
     all_in_range()
     assert until(lambda: not status()["fleet"]["restored"], 150), "shore never caught up"

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 
-from harness.commands import must
+from harness.commands import must, run
 from harness.setting import TOP
 
 PORT = 7476
@@ -16,6 +16,11 @@ API = f'[api]\nlisten = "127.0.0.1:{PORT}"\n'
 
 def new_token(name: str, role: str = "release") -> str:
     return must("token", "create", name, "--role", role, "--json").json["token"]
+
+
+def confirm_tokens() -> None:
+    """Has a restored shore accept its tokens again. A program that suspends none lacks the command."""
+    run("token", "confirm")
 
 
 def client(token: str, port: int = PORT) -> dict[str, str]:
