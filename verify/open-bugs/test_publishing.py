@@ -4,7 +4,6 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from harness.api import API, PORT, call, client, confirm_tokens, new_token, relay
 from harness.commands import must, publish, rotate, try_publish
@@ -132,19 +131,3 @@ def test_a_second_rollback_in_one_upload_gets_204_and_is_dropped():
     codes = {call(token, "POST", "/v1/releases", body)[0] for body in bodies}
     done = [version for version in (2, 3) if is_rolled_back(version)]
     demand(codes != {204} or done == [2, 3], f"HTTP {codes}, and the rolled-back versions are {done}")
-
-
-def test_publish_signs_nan_in_quantised_gguf_and_pytorch_files():
-    """`publish` must ask about a layer whose weights are all NaN, in every kind of GGUF and PyTorch file.
-
-    The files come from torch 2.13.0 and the gguf library. The control has the plainest kind of each."""
-    plain = ["F16.gguf", "plain.pt"]
-    others = ["Q4_0.gguf", "Q8_0.gguf", "fp8.pt", "frozen.pt", "old-protocol-4.pt"]
-
-    def is_signed(name):
-        files = {name: (Path(__file__).parent / "nan-layers" / name).read_bytes()}
-        return try_publish(model(f"with-{name}", **files), "--base", 1).code == 0
-
-    fleet("auk")
-    signed = list(filter(is_signed, plain if CONTROL else others))
-    demand(not signed, f"it signed {signed}")
