@@ -95,8 +95,10 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Err
 impl Rules {
     pub fn parse(self, labels: SelectionArgs, version: Version, shore: &Client) -> Result<(Watch, Picks)> {
         // To the caller this question is a part of the order, so silence has the same exit code for both.
-        let ledgers =
-            shore.ledgers().map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })?;
+        let ledgers = shore
+            .on_track(TrackName::DEFAULT)
+            .ledgers()
+            .map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })?;
         // Shore itself refuses an order on a track that it does not know.
         let mut staged = ledgers.of(shore.track()).into_iter().flat_map(|ledger| ledger.staged());
         let newest = staged.find(|(release, _)| release.version == version);
