@@ -18,3 +18,9 @@ that keeps restarting its boat would bar its own repair.
 
 **Cost.** Such a boat switches about 40 s later, or up to three minutes if `health` fails. A release that mends a dead
 `health` has no baseline, so a person must promote its last stage too.
+
+**A test that relied on the bug.** `a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing` restarts twelve boats as
+their stage arrives, and demands that all have run the release when it is rolled back a minute later. They used to switch
+as soon as they had listened, 21 s after the start, with no baseline. Now the worst case is those 21 s, 30 s for the detector
+to settle and two samples of 10 s. The rollback therefore comes after 72 s, which leaves 1 s of slack where there were 39.
+A first guess of 65 s forgot the second sample, and failed. The kills, the seed and the assertions are the same.

@@ -97,7 +97,8 @@ fn a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing() {
     for offset_ms in (0..600).step_by(15) {
         let mut events = vec![event("at = '0s'", "publish", "version = 2\ndelta = '100kB'")];
         events.extend(kills_after(event("at = '1m'", "stage", "version = 2\npercent = 100"), offset_ms));
-        events.extend(kills_after(event("after = '1m'", "rollback", "version = 2"), offset_ms));
+        // A boat that starts may listen for 21 s, let its detector settle for 30 s, and await a baseline for 20 s.
+        events.extend(kills_after(event("after = '72s'", "rollback", "version = 2"), offset_ms));
         let run = Run::passing(RADIOS[0], &events, "running = 1");
         assert_eq!(run.report.releases[0].ever_ran, 12, "offset {offset_ms} ms");
     }
