@@ -7,7 +7,7 @@ use memchr::memmem;
 const ALGORITHMS: [&[u8]; 3] =
     [b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01", b"\x06\x07\x2a\x86\x48\xce", b"\x06\x03\x2b\x65"];
 /// The name of PKCS #12's bag for an encrypted key (RFC 7292), whose password is often empty.
-const SHROUDED_BAG: &[u8] = b"\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01\x02\xa0";
+const SHROUDED_BAG: &[u8] = b"\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01\x02";
 
 pub(super) fn holds_a_private_key(bytes: &[u8]) -> bool {
     // Each form is a sequence whose first member is a version of one byte.
@@ -26,7 +26,23 @@ pub(super) fn holds_a_private_key(bytes: &[u8]) -> bool {
             _ => false,
         }
     };
-    memmem::find_iter(bytes, b"\x02\x01").any(is_key) || memmem::find(bytes, SHROUDED_BAG).is_some()
+    memmem::find_iter(bytes, b"\x02\x01").any(is_key)
+        || memmem::find_iter(bytes, SHROUDED_BAG)
+            .any(|at| is_encrypted_key(&bytes[at + SHROUDED_BAG.len()..]))
+}
+
+/// Programs hold the bag's name alone. In a real bag its value follows, and begins by naming a cipher of PKCS.
+fn is_encrypted_key(value: &[u8]) -> bool {
+    [0xa0, 0x30, 0x30, 0x06]
+        .into_iter()
+        .try_fold(value, inside)
+        .is_some_and(|cipher| cipher.starts_with(b"\x2a\x86\x48\x86\xf7\x0d\x01"))
+}
+
+/// What follows the tag and the length of a value, if it has this tag.
+fn inside(value: &[u8], tag: u8) -> Option<&[u8]> {
+    let (length, rest) = value.strip_prefix(&[tag])?.split_first()?;
+    rest.get(length.saturating_sub(0x80).into()..)
 }
 
 /// PKCS #1 (RFC 8017): the modulus with its length, and then the exponent 65,537.

@@ -126,3 +126,13 @@ fn is_hex_secret(rest: &[u8]) -> bool {
 fn skip(bytes: &[u8], skipped: impl Fn(&u8) -> bool) -> &[u8] {
     &bytes[bytes.iter().take_while(|byte| skipped(byte)).count()..]
 }
+
+#[cfg(test)]
+mod tests {
+    /// A program that holds every mark must pass, or it could not be released by radio.
+    #[test]
+    fn this_program_holds_no_secret() {
+        let program = std::fs::read(std::env::current_exe().unwrap()).unwrap();
+        assert_eq!(program.chunks(super::BLOCK_SIZE).find_map(super::find_in), None);
+    }
+}
