@@ -61,8 +61,9 @@ fn at_any_step_of_a_rollback_and_the_slot_never_starts_again() {
                 let mut harbour = launch_on(&disk);
                 harbour.stage_on(PROGRAM, 2);
                 harbour.wait_on("auk", PROGRAM, 2);
-                harbour.wait_until("the attempts are cleared", || {
-                    !harbour.read("auk/data/slots.json").contains("credit")
+                harbour.wait_until("both places say that it is kept", || {
+                    let copies = ["data", "second"].map(|it| harbour.read(&format!("auk/{it}/slots.json")));
+                    copies.iter().all(|copy| copy.contains("\"strikes\": 1"))
                 });
                 let starts = harbour.read("auk/starts");
 
