@@ -4,6 +4,7 @@
 //!   bit, and `serial` tells the later of two copies. A file with neither was written by such a program, and is the earlier.
 //! - Each place is written by a thread of its own, so neither waits for the other, and no caller waits for either.
 //! - A write that fails is tried again until it succeeds.
+//! - A place that is another fleet's has no memos, and takes none.
 //! - Only the station's user can read a memo, since one may quote the config.
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::{
+        OnceLock,
         atomic::{AtomicU64, Ordering},
         mpsc::{self, Receiver, RecvTimeoutError, Sender},
     },
@@ -20,11 +22,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use driftnet_release::Hash;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
-use crate::{Reading, RealDisk, check_format};
+use crate::{Reading, RealDisk, check_format, second::ensure_own};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The second place may be replaced at any time, and is looked at this often.
@@ -32,6 +35,16 @@ const REFILL_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The highest serial number that this process has read or written.
 static SERIAL: AtomicU64 = AtomicU64::new(0);
+static CHARTER: OnceLock<Bytes> = OnceLock::new();
+
+/// Names the fleet whose memos this process keeps. Only the first call counts.
+pub fn keep_memos_of(charter: Bytes) {
+    CHARTER.get_or_init(|| charter);
+}
+
+fn ensure_own_place(place: &Path) -> io::Result<()> {
+    CHARTER.get().map_or(Ok(()), |charter| ensure_own(&RealDisk::new(place), charter).map(drop))
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Memo<T> {
@@ -42,7 +55,10 @@ pub struct Memo<T> {
 impl<T: DeserializeOwned + Send + 'static> Memo<T> {
     /// The copy in one place. This may hang.
     pub fn read(place: &Path, name: &str) -> Reading<Self> {
-        Reading::of(|| fs::read(place.join(name))).parse(|bytes| Self::decode(&bytes))
+        match Reading::of(|| fs::read(place.join(name))) {
+            Reading::Found(_) if ensure_own_place(place).is_err() => Reading::Absent,
+            reading => reading.parse(|bytes| Self::decode(&bytes)),
+        }
     }
 
     /// The copy in each of the data folder and the second place, as far as they answer within `timeout`.
@@ -161,6 +177,7 @@ fn serve(place: PathBuf, refills: bool, orders: Receiver<Order>) {
 /// the launcher saves while a daemon opens the folder.
 fn write(place: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     check_format(&RealDisk::new(place))?;
+    ensure_own_place(place)?;
     let path = place.join(format!("{name}.new"));
     let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
     draft.write_all(bytes)?;

@@ -145,10 +145,7 @@ impl Second {
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
         check_format(&*self.disk)?;
-        let theirs = read_charter(&*self.disk);
-        if theirs != charter && Trust::from_bytes(theirs.clone()).is_ok() {
-            return Err(io::Error::other("it belongs to another fleet, and is ignored; empty it"));
-        }
+        let theirs = ensure_own(&*self.disk, charter)?;
         let file = self.read(state)?;
         let (held, end) = scan(&file);
         let held: BTreeSet<_> = held.into_iter().collect();
@@ -244,6 +241,15 @@ fn read_all(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
 }
 
 /// One that stays unreadable counts as missing, and is written anew. That must take more than one error.
+/// Fails if the place has a sound charter that is not this one. Returns what it has.
+pub(crate) fn ensure_own(disk: &dyn Disk, charter: &Bytes) -> io::Result<Bytes> {
+    let theirs = read_charter(disk);
+    if theirs != charter && Trust::from_bytes(theirs.clone()).is_ok() {
+        return Err(io::Error::other("it belongs to another fleet, and is ignored; empty it"));
+    }
+    Ok(theirs)
+}
+
 fn read_charter(disk: &dyn Disk) -> Bytes {
     (0..MOST_FAILED_READS).find_map(|_| read_all(disk, SECOND_CHARTER).ok()).unwrap_or_default()
 }

@@ -52,8 +52,6 @@ struct Running {
     sockets: Vec<UnixStream>,
     /// Hangs up once all of the command's processes are gone.
     ended: mpsc::Receiver<()>,
-    /// If this command changed the record: the commands that were in it before.
-    replaced: Option<Option<config::Detector>>,
 }
 
 struct HookTask {
@@ -110,16 +108,20 @@ impl HookRunner {
         recorded.map(|recorded| self.commands.take_control_from(recorded)).is_some()
     }
 
-    /// Records that the detector may have a model, and that these commands control it. Returns the save, if that is news.
-    pub fn take_charge(&self) -> Option<Saving> {
-        self.record.note(self.track, self.commands.activate.is_some().then(|| self.commands.clone()))
+    /// Records that these commands have loaded the detector.
+    pub fn take_charge(&self) {
+        self.record.note(self.track, self.controls(), true);
+    }
+
+    fn controls(&self) -> Option<config::Detector> {
+        self.commands.activate.is_some().then(|| self.commands.clone())
     }
 
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
     pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
-        let recorded = self.record.commands(self.track);
-        let saving = call.hook.loads().then(|| self.take_charge()).flatten();
+        let saving =
+            call.hook.loads().then(|| self.record.note(self.track, self.controls(), false)).flatten();
         let Some((line, limit)) = self.commands.command(call.hook) else {
             return Some(Answer::unset(call.hook));
         };
@@ -127,9 +129,8 @@ impl HookRunner {
             Ok((task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
                 self.serial = task.serial;
-                let replaced = saving.is_some().then_some(recorded);
                 let task = HookTask { stop: self.commands.stop.clone(), saving, ..task };
-                self.running = Some(Running { sockets, ended, replaced });
+                self.running = Some(Running { sockets, ended });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
             }
@@ -142,7 +143,7 @@ impl HookRunner {
 
     /// Waits for the command to die, or it could load a model after the boat has said that it heard its rollback.
     pub fn abort(&mut self) {
-        if let Some(Running { sockets, ended, .. }) = self.running.take() {
+        if let Some(Running { sockets, ended }) = self.running.take() {
             // This fails only if the command has ended already.
             sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
             let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
@@ -151,12 +152,13 @@ impl HookRunner {
 
     /// The answer for the node, unless the command was aborted.
     pub fn finish(&mut self, exit: &Exit) -> Option<Answer> {
-        let running = self.running.take_if(|_| exit.serial == self.serial)?;
-        let Err(failure) = &exit.result else { return Some(Answer::Passed) };
-        if let Some(earlier) = running.replaced {
-            // Commands that have never worked must not outlast the config that brought them.
-            self.record.note(self.track, earlier);
+        self.running.take_if(|_| exit.serial == self.serial)?;
+        if exit.call.hook.loads() {
+            let working =
+                if exit.result.is_ok() { self.controls() } else { self.record.commands(self.track) };
+            self.record.note(self.track, working, true);
         }
+        let Err(failure) = &exit.result else { return Some(Answer::Passed) };
         complain(&exit.call, &failure.to_string());
         Some(failure.answer())
     }

@@ -23,10 +23,13 @@ use crate::config::{Config, Detector};
 
 const FILE: &str = "detectors.json";
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Entries {
     /// `None` for a track on which the boat has only moved `current`.
     commands: BTreeMap<TrackName, Option<Detector>>,
+    /// Newer commands that have been begun, and never seen to work. They must not outlast the config that brought them.
+    #[serde(default)]
+    unproven: BTreeMap<TrackName, Detector>,
 }
 
 /// The default record lies in memory alone, which suits shore.
@@ -82,10 +85,31 @@ impl DetectorRecord {
         self.state().entries.commands.get(&track)?.clone()
     }
 
-    /// Returns the save that this began, if the record has changed.
-    pub(super) fn note(&self, track: TrackName, commands: Option<Detector>) -> Option<Saving> {
-        let mut state = self.state();
-        let is_news = state.entries.commands.insert(track, commands.clone()) != Some(commands);
+    /// The commands that were last run to load it, whether or not they worked.
+    pub fn latest_commands(&self, track: TrackName) -> Option<Detector> {
+        let unproven = self.state().entries.unproven.get(&track).cloned();
+        unproven.or_else(|| self.commands(track))
+    }
+
+    /// Call before a load, and again with the commands that control the detector once it `has_ended`. Returns the save
+    /// that this began, if the record has changed.
+    pub(super) fn note(
+        &self,
+        track: TrackName,
+        commands: Option<Detector>,
+        has_ended: bool,
+    ) -> Option<Saving> {
+        let state = &mut *self.state();
+        let before = state.entries.clone();
+        let proven = state.entries.commands.entry(track).or_default();
+        state.entries.unproven.remove(&track);
+        match commands {
+            Some(new) if !has_ended && proven.as_ref() != Some(&new) => {
+                _ = state.entries.unproven.insert(track, new)
+            }
+            commands => *proven = commands,
+        }
+        let is_news = state.entries != before;
         // Each run saves once even with no news, since one place may have lost its copy.
         (state.noted.insert(track) || is_news).then(|| state.save())?.filter(|_| is_news)
     }
@@ -95,7 +119,8 @@ impl DetectorRecord {
     pub fn complete(&self, config: &Config, is_partial: bool) -> Config {
         let mut config = config.clone();
         for track in self.tracks() {
-            let Some(recorded) = self.commands(track) else { continue };
+            let recorded = if is_partial { self.latest_commands(track) } else { self.commands(track) };
+            let Some(recorded) = recorded else { continue };
             let written = config.tracks.entry(track).or_default();
             if is_partial {
                 *written = recorded;
@@ -116,6 +141,13 @@ impl DetectorRecord {
                 let known = state.entries.commands.entry(track).or_default();
                 let is_later = serial > state.serial && !state.noted.contains(&track);
                 *known = if is_later { commands.or(known.take()) } else { known.take().or(commands) };
+            }
+            if serial > state.serial {
+                state.entries.unproven.retain(|track, _| state.noted.contains(track));
+                state
+                    .entries
+                    .unproven
+                    .extend(value.unproven.into_iter().filter(|(track, _)| !state.noted.contains(track)));
             }
             state.serial = state.serial.max(serial);
             state.save();

@@ -20,6 +20,7 @@ use driftnet_store::Contents;
 
 use super::{Role, detector, detector_record::DetectorRecord, stop_deadline, timers, upgrade::Handover};
 use crate::{
+    anchor,
     config::Config,
     control::Client,
     data::{Data, SECOND_PLACE, glance},
@@ -38,6 +39,9 @@ pub fn guard<T>(
 ) -> Result<T> {
     if role == Role::Shore {
         return start(config, DetectorRecord::default(), Data::open_both(config, SECOND_PLACE)?);
+    }
+    if let Some(trust) = anchor::charter(config) {
+        driftnet_store::keep_memos_of(trust.bytes().clone());
     }
     let is_partial = handover.as_ref().is_some_and(|handover| handover.lacks_kept_config());
     let guard = &Guard {
@@ -106,7 +110,7 @@ impl Guard<'_> {
     /// of its own, so that one which hangs holds up no other.
     fn stop<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, track: TrackName) {
         let config = self.config.on_track(track);
-        let mut all = Vec::from_iter(self.record.commands(track));
+        let mut all = Vec::from_iter(self.record.latest_commands(track));
         if all.iter().all(|recorded| config.detector.stop.is_some() && config.detector.stop != recorded.stop)
         {
             all.push(config.detector.clone());

@@ -240,3 +240,33 @@ fn shore_has_no_detector_to_stop_when_its_model_is_damaged() {
     thread::sleep(Duration::from_secs(25));
     assert!(harbour.status("shore")["stop"].is_null() && harbour.events("shore", "stop_failed").is_empty());
 }
+
+#[test]
+fn commands_that_were_cut_short_do_not_outlast_their_config() {
+    let mut harbour = on_version_2("");
+    harbour.stop("auk", Signal::TERM);
+    harbour.configure("auk", &commands("touch begun; sleep 600"));
+    harbour.start("auk");
+    harbour.wait_for_file("begun");
+    harbour.stop("auk", Signal::KILL);
+    harbour.configure("auk", "");
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn another_fleets_second_place_gives_no_commands_and_no_hold() {
+    let mut other = on_version_2(&commands(LOAD));
+    other.ok("hold 6h --config auk/driftnet.toml");
+    other.stop("auk", Signal::TERM);
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.copy(other.path("auk/second/.").to_str().unwrap(), "auk/second");
+    harbour.start_all();
+    harbour.wait_running("auk", 1);
+    assert!(!harbour.path("auk/has").exists());
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    for file in ["auk/second/detectors.json", "auk/second/hold"] {
+        assert_eq!(harbour.read(file), other.read(file));
+    }
+}

@@ -43,11 +43,14 @@ impl Handover {
         Self { launcher, loaded, offered: BTreeMap::new(), activated: BTreeSet::new() }
     }
 
-    /// Whether this run lacks the newest config that the boat has kept, as in a look back.
+    /// Whether this run lacks the newest config that the boat has kept, as in a look back, or while that is set aside.
     pub fn lacks_kept_config(&self) -> bool {
         let briefing = &self.launcher.briefing;
         let on_trial = briefing.launch.trial.iter().map(|trial| &trial.slot);
-        let newest = on_trial.chain(&briefing.slots.kept).find(|slot| slot.kind == Kind::Config);
+        let newest = on_trial
+            .chain(&briefing.slots.set_aside)
+            .chain(&briefing.slots.kept)
+            .find(|slot| slot.kind == Kind::Config);
         newest.is_some_and(|slot| !briefing.launch.slots.contains(slot))
     }
 

@@ -1,8 +1,9 @@
 use std::fs;
 
+use driftnet_launcher::Slots;
 use rustix::process::Signal;
 
-use super::{CONFIG, PROGRAM};
+use super::{CONFIG, PROGRAM, launcher};
 use crate::harbour::Harbour;
 
 /// A detector that is another service. The file `has` names its version.
@@ -63,4 +64,20 @@ fn a_detector_that_a_failed_start_has_stopped_is_started_again() {
     harbour.wait_until("it goes back", || harbour.read("auk/log").contains("went_back"));
     assert!(harbour.read("auk/log").contains(r#""stopped":true"#));
     harbour.wait_until("the detector runs again", || harbour.read("auk/has") == "1\n");
+}
+
+#[test]
+fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
+    let mut harbour = with_released_commands("[detector]\nactivate = 'true'\nstop = 'true'");
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    let mut slots: Slots = serde_json::from_str(&harbour.read("auk/data/slots.json")).unwrap();
+    slots.set_aside = std::mem::take(&mut slots.kept);
+    for place in ["data", "second"] {
+        fs::write(harbour.path(format!("auk/{place}/slots.json")), serde_json::to_vec(&slots).unwrap())
+            .unwrap();
+    }
+    harbour.start_with("auk", launcher());
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_on("auk", "default", 1);
+    assert_eq!(harbour.read("auk/has"), "1\n");
 }
