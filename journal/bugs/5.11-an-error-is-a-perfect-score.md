@@ -14,3 +14,10 @@ mark or a percent sign may also follow one word, or a label that ends in a colon
 
 **Cost.** Output such as `the recall is 0.93` or `recall 1`, which the manual never offered, is refused, and `status`
 quotes it.
+
+**That fix was wrong both ways,** as an independent check of releases that follow one another found. It went by the
+number's shape. `recall: 0.95` was read but `recall: 1` was a fault, so a perfect release was recalled. And
+`ERROR: inference failed, GPU memory used: 100%` was still a perfect score. Now only the label decides: it is one word, or
+ends in a colon, and has no word of trouble such as `error` or `fail`. So a script's score is read the same way whatever its
+value, and `recall 1` is read again. The same test has the new inputs. A message with no such word, which ends in a colon
+and a number from 0 to 1, is still taken for a score.

@@ -17,6 +17,8 @@ use serde_json::{Map, Value};
 const SCORE: &str = Metric::SCORE;
 /// A complaint quotes at most this many characters, so that it fits in a report whole.
 const QUOTED: usize = 32;
+/// A label with one of these in it is a message.
+const TROUBLE: [&str; 6] = ["error", "exception", "exit", "fail", "fatal", "warn"];
 
 pub struct HealthOutput {
     /// Each metric that was named, with its value as it was printed.
@@ -81,7 +83,7 @@ fn trailing_words(text: &str) -> BTreeMap<String, String> {
     let mut values = BTreeMap::new();
     if let Some((&bare, before)) = last_line.split_last()
         && number(bare).is_some()
-        && introduces_a_score(before, bare)
+        && introduces_a_score(before)
     {
         values.insert(SCORE.to_owned(), bare.to_owned());
         all.pop();
@@ -100,15 +102,15 @@ fn trailing_words(text: &str) -> BTreeMap<String, String> {
     values
 }
 
-/// Whether a number is a score if these words come before it on its line. Error messages end in numbers too, and those
-/// are nearly always whole, as in `exit code 1` or `errors: 0`.
-fn introduces_a_score(before: &[&str], number: &str) -> bool {
-    let label: Vec<_> = before.iter().filter(|word| !word.contains('=')).collect();
-    match label[..] {
+/// Whether a number is a score if these words come before it on its line. Error messages end in numbers too.
+fn introduces_a_score(before: &[&str]) -> bool {
+    let label =
+        Vec::from_iter(before.iter().filter(|word| !word.contains('=')).map(|word| word.to_lowercase()));
+    match &label[..] {
         [] => true,
-        [.., last] if last.trim_end_matches(':').eq_ignore_ascii_case(SCORE) => true,
-        [_] => is_fraction(number),
-        [.., last] => is_fraction(number) && last.ends_with(':'),
+        [.., last] if last.trim_end_matches(':') == SCORE => true,
+        _ if label.iter().any(|word| TROUBLE.iter().any(|it| word.contains(it))) => false,
+        [earlier @ .., last] => earlier.is_empty() || last.ends_with(':'),
     }
 }
 
@@ -205,6 +207,8 @@ mod tests {
             "inference failed with exit code 1",
             "0.93\nerror 1",
             "errors: 0",
+            "ERROR: inference failed, GPU memory used: 100%",
+            "RuntimeError: 1.0",
             "errors = 0",
             "timed out after 0.5",
             "failed on gpu=0 with 1",
@@ -213,11 +217,25 @@ mod tests {
         ] {
             assert!(!HealthOutput::parse(printed).metrics().contains_key("score"), "{printed:?}");
         }
-        for printed in
-            ["1", "exit code 2\n1", "INFO the Score: 1", "recall 1.0", "mean recall: 100%", "fps=3 1"]
-        {
+        for printed in [
+            "1",
+            "exit code 2\n1",
+            "INFO the Score: 1",
+            "recall 1.0",
+            "recall: 1",
+            "mean recall: 1",
+            "mean recall: 100%",
+            "fps=3 1",
+        ] {
             assert_eq!(HealthOutput::parse(printed).metrics().get("score"), Some(&1.0), "{printed:?}");
         }
+    }
+
+    /// An open bug: the score then falls as this metric improves.
+    #[test]
+    #[should_panic(expected = "it is also taken for the score")]
+    fn a_lone_metric_in_which_lower_is_better_is_no_score() {
+        assert!(metrics("miss_rate = 0.2").len() == 1, "it is also taken for the score");
     }
 
     #[test]
