@@ -5,6 +5,8 @@ use driftnet_release::ModelSource;
 use crate::{Parsed, Tensor, float::Class, kind::Floats};
 
 const READ_SIZE: usize = 1 << 20;
+/// A layer of weights is larger than this.
+const MOST_BOUNDS: u64 = 64;
 
 /// `tensors` are those of one file. What may be a constant counts only if that file has nothing sound.
 pub(crate) fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
@@ -79,8 +81,8 @@ impl Census {
         self.nans + infinities > self.numbers && !is_meant
     }
 
-    /// A graph may use a lone NaN, or cut its mask from a tensor of negative infinities.
+    /// A graph may use a lone NaN, have a few open bounds, or cut its mask from a tensor of negative infinities.
     fn may_be_a_constant(&self) -> bool {
-        matches!((self.nans, self.infinities), (1, [0, 0]) | (0, [0, _]))
+        matches!((self.nans, self.infinities), (1, [0, 0]) | (0, [0..=MOST_BOUNDS, _]))
     }
 }

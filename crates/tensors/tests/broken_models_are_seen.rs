@@ -209,3 +209,18 @@ fn a_type_that_is_not_known_is_sound_and_still_seen_to_be_cut() {
 fn a_tensorrt_engine_is_seen_to_be_cut_short() {
     assert!(!defects(&[("m.engine", b"ftrt\0\0\0\0")]).is_empty(), "a stump of an engine passes");
 }
+
+#[test]
+fn a_few_open_bounds_beside_sound_weights_are_sound() {
+    let said = |count: usize| {
+        let header = format!(
+            r#"{{"w":{{"dtype":"F32","shape":[1],"data_offsets":[0,4]}},"limits":{{"dtype":"F32","shape":[{count}],"data_offsets":[4,{}]}}}}"#,
+            4 + 4 * count
+        );
+        let limits = f32::INFINITY.to_le_bytes().repeat(count);
+        let file = [&(header.len() as u64).to_le_bytes(), header.as_bytes(), &[0; 4], &limits].concat();
+        defects(&[("m.safetensors", &file)])
+    };
+    assert_eq!(said(4), "");
+    assert!(said(1000).contains("infinite"));
+}
