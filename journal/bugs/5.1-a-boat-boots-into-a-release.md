@@ -21,6 +21,8 @@ that keeps restarting its boat would bar its own repair.
 
 **A test that relied on the bug.** `a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing` restarts twelve boats as
 their stage arrives, and demands that all have run the release when it is rolled back a minute later. They used to switch
-as soon as they had listened, 21 s after the start, with no baseline. Now the worst case is those 21 s, 30 s for the detector
-to settle and two samples of 10 s. The rollback therefore comes after 72 s, which leaves 1 s of slack where there were 39.
+within 41 s of the start, with no baseline. Now the worst case is 21 s of listening, 30 s for the detector
+to settle and two samples of 10 s. The rollback therefore comes after 72 s, which leaves 1 s of slack where there were 19.
 A first guess of 65 s forgot the second sample, and failed. The kills, the seed and the assertions are the same.
+That test is now `nor_does_a_kill_before_the_boat_has_its_baseline`, because an independent check of the tests found that none of
+its 480 kills had ever landed in a forward swap. The old name goes to one whose kills come 1.2 s later and do, with the original minute.

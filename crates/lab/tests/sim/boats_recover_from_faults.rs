@@ -92,16 +92,28 @@ fn kills_after(trigger: String, offset_ms: u32) -> Vec<String> {
     events
 }
 
-#[test]
-fn a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing() {
+fn assert_kills_break_nothing(later_ms: u32, until_rollback: &str) {
     for offset_ms in (0..600).step_by(15) {
         let mut events = vec![event("at = '0s'", "publish", "version = 2\ndelta = '100kB'")];
-        events.extend(kills_after(event("at = '1m'", "stage", "version = 2\npercent = 100"), offset_ms));
-        // A boat that starts may listen for 21 s, let its detector settle for 30 s, and await a baseline for 20 s.
-        events.extend(kills_after(event("after = '72s'", "rollback", "version = 2"), offset_ms));
+        events.extend(kills_after(
+            event("at = '1m'", "stage", "version = 2\npercent = 100"),
+            later_ms + offset_ms,
+        ));
+        events.extend(kills_after(event(until_rollback, "rollback", "version = 2"), offset_ms));
         let run = Run::passing(RADIOS[0], &events, "running = 1");
         assert_eq!(run.report.releases[0].ever_ran, 12, "offset {offset_ms} ms");
     }
+}
+
+#[test]
+fn a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing() {
+    assert_kills_break_nothing(1200, "after = '1m'");
+}
+
+/// A boat that starts may listen for 21 s, let its detector settle for 30 s, and await a baseline for 20 s.
+#[test]
+fn nor_does_a_kill_before_the_boat_has_its_baseline() {
+    assert_kills_break_nothing(0, "after = '72s'");
 }
 
 /// Plays one of the repository's own scenarios of a hundred boats, on each radio.
