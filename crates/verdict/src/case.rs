@@ -21,6 +21,8 @@ pub struct Case<'a> {
     /// The stages of newer releases: of the live ones, and of those that are rolled back.
     pub newer: &'a [Stage<'a>],
     pub newer_rolled_back: &'a [Stage<'a>],
+    /// The boats whose reports show that they have had no newer release to load, since it is still on its way.
+    pub still_fetching: &'a [BoatId],
     /// Every enrolled boat, in any order.
     pub boats: &'a [Boat<'a>],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.
@@ -144,6 +146,16 @@ impl<'a> Scene<'a> {
         let have_lost_it = heard.filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id));
         let witnesses = have_lost_it.filter(knows_the_stage).count();
         if witnesses > 0 && self.may_have_moved_on(boat) { 0 } else { witnesses }
+    }
+
+    /// Whether a boat that runs a newer version may have soaked this one well. It has not if it left too soon, or if its
+    /// next baseline says that it skipped this version or fell on it.
+    pub fn left_after_a_good_soak(&self, boat: &Boat) -> bool {
+        let Some((stage, heard)) = self.staging(boat.id).zip(boat.measurements) else { return false };
+        let stayed_s = heard.until.since(stage.plan.signed_at).saturating_sub(heard.ran_s);
+        let next = self.case.newer.iter().filter(|it| it.includes(boat.id)).map(|it| it.plan.signed_at).min();
+        let baseline = next.and_then(|signed_at| heard.since(Tag::of_stage(signed_at)));
+        stayed_s >= self.plan.soak_s && !baseline.is_some_and(|it| it.is_of_another_version())
     }
 
     /// Whether the boat may have loaded a newer release since its last report. A boat drops a release's baselines when it

@@ -191,12 +191,12 @@ impl<'a> Standings<'a> {
         let is_known = |it: &&&Staged| it.fall.is_some_and(|fall| fall.at_s <= self.scene.plan.soak_s);
         let is_old_news =
             self.scene.case.has_passed && 2 * fallen.iter().filter(is_known).count() > fallen.len();
-        let soaked_well = if is_old_news { self.moved_on } else { 0 };
+        let soaked_well = if is_old_news { self.left_well } else { 0 };
         Sides {
             fallen,
             exposed: exposed.len() + soaked_well,
             // The last boat or two on a version are not most of its boats.
-            enough: (enough + soaked_well / 2).max(FEWEST_ACCUSING.min(enough + self.moved_on)),
+            enough: (enough + soaked_well / 2).max(FEWEST_ACCUSING.min(enough + self.left_well)),
             others: others.into_iter().step_by(step).collect(),
             is_makeshift: false,
         }

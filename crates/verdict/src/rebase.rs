@@ -1,12 +1,6 @@
 //! Takes out of the reports what belongs to another release than the one that is judged.
 
-use crate::{
-    Boat, Measurements,
-    case::Scene,
-    constants::{FAULTS_IN_A_FALL, WITNESSES},
-    measurements::Tag,
-    odds::median,
-};
+use crate::{Boat, Measurements, case::Scene, constants::WITNESSES, measurements::Tag, odds::median};
 
 /// The measurements to judge some boats by, each with its boat's index in the case. Of two for a boat, the later counts.
 pub fn rebased(scene: &Scene) -> Vec<(usize, Measurements)> {
@@ -16,13 +10,14 @@ pub fn rebased(scene: &Scene) -> Vec<(usize, Measurements)> {
 }
 
 /// A boat that a newer release crashes as it loads comes back on this one each time. So crashes that began only when
-/// the newer release staged the boat are that one's.
+/// the newer release staged the boat are that one's, once the boat has it. Faults from before clear the newer release,
+/// and so stay with this one.
 fn without_newer_crashes(scene: &Scene, boat: &Boat) -> Option<Measurements> {
-    let heard = boat.measurements?;
-    let all = heard.stages.iter().map(|it| it.crashes).max().filter(|&all| all > 0)?;
+    let heard = boat.measurements.filter(|it| it.stages.iter().any(|it| it.crashes > 0))?;
     let newer = scene.case.newer.iter().chain(scene.case.newer_rolled_back).filter(|it| it.includes(boat.id));
-    let since = newer.filter_map(|it| Some(heard.since(Tag::of_stage(it.plan.signed_at))?.crashes)).max()?;
-    (since > 0 && f64::from(all - since) < FAULTS_IN_A_FALL).then(|| {
+    let since = newer.filter_map(|it| heard.since(Tag::of_stage(it.plan.signed_at)));
+    let since = since.filter(|it| !it.had_faults).map(|it| it.crashes).max()?;
+    (since > 0 && !scene.case.still_fetching.contains(&boat.id)).then(|| {
         let mut heard = Measurements { faults: 0, ..heard.clone() };
         heard.stages.iter_mut().for_each(|it| it.crashes = it.crashes.saturating_sub(since));
         heard

@@ -21,6 +21,8 @@ pub struct Standings<'a> {
     pub unknown: Vec<&'a Boat<'a>>,
     /// How many staged boats run a newer version.
     pub moved_on: usize,
+    /// How many of those may have soaked this one well first.
+    pub left_well: usize,
     subjects: Vec<Subject<'a>>,
 }
 
@@ -51,8 +53,9 @@ impl<'a> Standings<'a> {
             scene.case.boats.iter().filter(move |boat| boat.runs == runs && scene.staging(boat.id).is_some())
         };
         let (unknown, moved_on) = (staged_on(Runs::Unknown).collect(), staged_on(Runs::Newer).count());
+        let left_well = staged_on(Runs::Newer).filter(|boat| scene.left_after_a_good_soak(boat)).count();
         let mut standings =
-            Self { scene, staged: Vec::new(), others: Vec::new(), unknown, moved_on, subjects };
+            Self { scene, staged: Vec::new(), others: Vec::new(), unknown, moved_on, left_well, subjects };
         let has_lost_some = |boat: &&Boat| boat.measurements.is_some_and(|it| !it.lost.is_empty());
         let witnesses: Vec<_> = scene.boats().filter(has_lost_some).collect();
 

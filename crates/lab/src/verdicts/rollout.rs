@@ -173,6 +173,7 @@ impl Shore {
             stages: &self.stages(),
             newer: &[],
             newer_rolled_back: &[],
+            still_fetching: &[],
             boats: &boats.collect::<Vec<_>>(),
             next_size: story.stages.get(self.step + 1).map(|&percent| cohort_size(story.boats, percent)),
             has_passed: self.is_complete,

@@ -530,6 +530,11 @@ fn and_the_version_that_causes_them_is_recalled_though_no_boat_had_said_that_it_
 }
 
 #[test]
+fn a_release_that_is_still_on_its_way_takes_over_no_restarts() {
+    assert_eq!(recalled_as_a_large_release_follows(60, 1), [2]);
+}
+
+#[test]
 fn ten_seconds_of_flickering_power_recall_no_good_release() {
     for (stages, at) in [("[100]", "5m"), ("[25, 100]", "450s")] {
         let events = rollout(stages) + &event(&format!("at = '{at}'"), "heal", "") + &restarts("all", 1, 5);

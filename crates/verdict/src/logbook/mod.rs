@@ -111,8 +111,8 @@ impl Logbook {
             |role: &Role, mate: &BoatId| Some(role.answerable[role.mates.binary_search(mate).ok()?]);
         self.lost.retain(|mate| answerable(&old, mate) == answerable(&self.role, mate));
         for gone in old.stagings.iter().filter(|it| self.role.staging_of(Some(it.version)).is_none()) {
-            let crashes =
-                self.saved.baselines.iter().find(|it| it.stage == gone.stage()).map(|it| it.crashes);
+            let baseline = self.saved.baselines.iter().find(|it| it.stage == gone.stage());
+            let crashes = baseline.filter(|it| !it.had_faults).map(|it| it.crashes);
             self.saved
                 .forget_crashes(crashes.filter(|_| Some(gone.version) > self.saved.version).unwrap_or(0));
         }

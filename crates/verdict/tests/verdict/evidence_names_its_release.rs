@@ -97,6 +97,21 @@ fn so_do_their_crashes_as_they_load_it() {
 }
 
 #[test]
+fn crashes_that_began_before_a_newer_stage_stay_with_the_older_version() {
+    let mut voyage = Voyage::new(12);
+    voyage.stage_all(2);
+    voyage.sail(10, well);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+    assert!((1..=8).any(|crashes| {
+        (1..=12).for_each(|boat| voyage.crash(boat));
+        if crashes == 2 {
+            voyage.stage_all(3);
+        }
+        voyage.recalls(2, 30, well)
+    }));
+}
+
+#[test]
 fn a_newer_release_on_other_boats_ends_no_evidence_of_silence() {
     let mut voyage = Voyage::new(16);
     voyage.pin(2, CANARIES);
@@ -144,6 +159,18 @@ fn the_last_few_boats_on_a_version_do_not_undo_the_good_soaks_of_the_rest() {
         voyage.passed.extend(has_passed.then_some(2));
         voyage.pin(3, &Vec::from_iter(odd + 1..=boats as u16));
         assert!(!voyage.recalls(2, 400, score), "{odd} of {boats}");
+    }
+}
+
+#[test]
+fn boats_that_left_a_version_with_no_good_soak_do_not_speak_for_it() {
+    for stayed_s in [10, 400] {
+        let mut voyage = Voyage::new(12);
+        let score = |boat: &Vessel| if boat.version == 2 { 0.5 } else { WELL };
+        voyage.pin(2, CANARIES);
+        voyage.sail(stayed_s, score);
+        voyage.pin(3, &[1]);
+        assert!(voyage.recalls(2, 200, score), "after {stayed_s} s");
     }
 }
 

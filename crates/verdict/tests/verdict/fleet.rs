@@ -147,6 +147,7 @@ impl Fleet {
             stages: &self.views(),
             newer: &[],
             newer_rolled_back: &[],
+            still_fetching: &[],
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,
             has_passed: self.has_passed,

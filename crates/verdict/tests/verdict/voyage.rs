@@ -136,6 +136,7 @@ impl Voyage {
             stages: &self.views(|it| it == version),
             newer: &self.views(|it| it > version && !self.rolled_back.contains(&it)),
             newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),
+            still_fetching: &[],
             boats: &boats.collect::<Vec<_>>(),
             next_size: None,
             has_passed: self.passed.contains(&version),

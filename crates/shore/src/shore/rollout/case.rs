@@ -1,7 +1,7 @@
 //! Turns the ledger and the boats' latest reports into the case that the verdict judges.
 
 use driftnet_release::{
-    Release, Report, Roster, Score, Stage,
+    BoatId, Release, Report, Roster, Score, Stage,
     verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, Shortfall, cohort_size},
 };
 
@@ -63,6 +63,7 @@ impl Shore {
             stages: &stages,
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
+            still_fetching: &self.still_fetching(release, roster),
             boats: &boats,
             next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
             has_passed: prospect.has_passed && !is_awaited && self.hears_most_of(&stages, &boats),
@@ -71,6 +72,20 @@ impl Shore {
         let cause = self.cause_of_missing_metric(&answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);
         (answer, Finding { stage: newest.map(|(_, stage)| stage.plan.signed_at), ..finding })
+    }
+
+    /// The boats that lack a part of the only release after this one that has staged them.
+    fn still_fetching(&self, release: &Release, roster: &Roster) -> Vec<BoatId> {
+        let ledger = self.node.ledger_of(self.track);
+        let newer =
+            Vec::from_iter(ledger.releases().into_iter().take_while(|it| it.version > release.version));
+        let is_fetching = |report: &&Report| {
+            let others = newer.iter().filter(|it| it.version != report.state.newest);
+            let mut stages = others.flat_map(|it| ledger.stages(it)).map(with_its_audience);
+            report.state.held_percent < 100 && !stages.any(|it| it.includes(report.boat))
+        };
+        let reports = roster.boats.iter().filter_map(|member| self.reports.current(member.id));
+        reports.filter(is_fetching).map(|report| report.boat).collect()
     }
 
     /// Whether a finding at this share is about the stage. One that names no stage is about the first of its share.
