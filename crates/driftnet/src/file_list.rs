@@ -1,4 +1,4 @@
-//! The list of the large files that each release brought in. `publish` makes and reads its lines.
+//! The list of the releases so far, and of the large files that each brought in. `publish` makes and reads its lines.
 //!
 //! Shore keeps one copy, for a pipeline whose folder is new each time. Another lies beside the release key, for a
 //! computer that signs with no station. Lines are only ever added, so the copies are merged by union.

@@ -46,6 +46,12 @@ impl Trust {
         content.release().filter(|release| !self.upholds_release(release)).cloned()
     }
 
+    /// The rollback, if this is one that was truly signed, and rotations have withdrawn all that it forbids.
+    pub fn fulfilled(&self, bytes: &[u8]) -> Option<Rollback> {
+        let (Content::Rollback(rollback), _) = self.verify_rollback(bytes).ok()? else { return None };
+        (rollback.epoch < self.epoch() && !self.upholds_old_rollback(&rollback)).then_some(rollback)
+    }
+
     /// Whether a record that was once verified stands now.
     pub fn upholds(&self, record: &Record) -> bool {
         match &record.content {

@@ -1,18 +1,21 @@
-//! The large files that each release brought in, so that `publish` notices weights that come back after a rollback.
+//! What `publish` remembers of each release besides the records, so that it notices what comes back after a rollback.
 //!
 //! A manifest hashes a model only as a whole, and shore removes a model that is rolled back. So the publisher keeps
 //! a [list](crate::file_list), with a line for each file: the hash of its model's index, and its own hash.
+//!
+//! The list also has a line for each release. A rotation that was made from an earlier export leaves no other trace of it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
-use driftnet_node::Ledger;
-use driftnet_release::{BLOCK_SIZE, Model, ModelSource, Release, places};
+use driftnet_node::{Ledger, LedgerError};
+use driftnet_release::{BLOCK_SIZE, Epoch, Hash, Manifest, ModelSource, Version, places};
+use serde_json::json;
 
 use super::terminal::shown;
 use crate::{
@@ -69,28 +72,82 @@ impl<'a> PublishedFiles<'a> {
         Ok(own.into_iter().chain(at_shore).filter_map(or_warn).flatten().collect())
     }
 
+    /// The releases that are in the list or were withdrawn by name, and that the ledger has lost to a rotation.
+    pub fn withdrawn<'l>(&self, ledger: &'l Ledger) -> Withdrawn<'l> {
+        let heading = heading(ledger);
+        let unseen = self.lines.iter().filter_map(|line| {
+            let (epoch, version, index): (Epoch, Version, &str) =
+                serde_json::from_str(line.strip_prefix(&heading)?).ok()?;
+            let is_unseen = epoch < ledger.trust().epoch()
+                && ledger.release(version).is_none()
+                && !ledger.trust().has_kept(ledger.track(), version)
+                && !ledger.trust().has_withdrawn(ledger.track(), version);
+            is_unseen.then_some((version, from_hex(index)?))
+        });
+        Withdrawn { ledger, unseen: unseen.collect() }
+    }
+
     /// A sentence for each file that a rolled-back release brought in, and no live one did.
     pub fn concerns(&self, ledger: &Ledger, introduced: &Introduced) -> Vec<String> {
+        let withdrawn = self.withdrawn(ledger);
         let concern = |(path, hash): &(String, String)| {
-            let brought_it = |release: &&Release| self.lines.contains(&line(release.model, hash));
-            let releases: Vec<_> = ledger.releases().into_iter().filter(brought_it).collect();
-            let version = releases.first()?.version;
-            releases.iter().all(|release| ledger.is_rolled_back(release)).then(|| {
-                format!("{} is a file that only version {version} had, which was rolled back.", shown(path))
+            let models = self.lines.iter().filter_map(|line| from_hex(line.strip_suffix(hash)?.trim_end()));
+            let models = BTreeSet::from_iter(models);
+            let (version, fate) = models.iter().filter_map(|&index| withdrawn.fate_of(index)).max()?;
+            let is_live = ledger.live().any(|release| models.contains(&release.model.index));
+            (!is_live).then(|| {
+                format!("{} is a file that only version {version} had, which was {fate}.", shown(path))
             })
         };
         introduced.0.iter().filter_map(concern).collect()
     }
 
-    pub fn note(&self, model: Model, introduced: &Introduced) {
-        let lines = introduced.0.iter().map(|(_, hash)| line(model, hash)).collect();
+    pub fn note(&self, ledger: &Ledger, manifest: &Manifest, introduced: &Introduced) {
+        let index = blake3::Hash::from(manifest.model.index.0).to_string();
+        let release = format!("{}{}", heading(ledger), json!([manifest.epoch, manifest.version, index]));
+        let lines = introduced.0.iter().map(|(_, hash)| format!("{index} {hash}")).chain([release]).collect();
         // The release is out, even if the token has been revoked since.
         let _ = self.merge(lines, "If this version is rolled back, `publish` may not know its files");
     }
 }
 
-fn line(model: Model, file_hash: &str) -> String {
-    format!("{} {file_hash}", blake3::Hash::from(model.index.0))
+/// The withdrawn releases of one track.
+pub struct Withdrawn<'a> {
+    ledger: &'a Ledger,
+    /// The model of each that the rotation's maker never saw.
+    unseen: BTreeMap<Version, Hash>,
+}
+
+impl Withdrawn<'_> {
+    /// The number that was `asked` for, unless it is withdrawn, or else the next that has never been used.
+    pub fn number(&self, asked: Option<u32>) -> Result<Version, LedgerError> {
+        let has = |version: &Version| {
+            self.unseen.contains_key(version)
+                || self.ledger.trust().has_withdrawn(self.ledger.track(), *version)
+        };
+        let mut later = (self.ledger.releases()[0].version.0..=u32::MAX).skip(1).map(Version);
+        let version = asked.map(Version).or_else(|| later.find(|it| !has(it))).unwrap_or(Version(u32::MAX));
+        if has(&version) { Err(LedgerError::Withdrawn(version)) } else { Ok(version) }
+    }
+
+    /// A version that had the model with this index and was taken off the boats, and how, in words.
+    pub fn fate_of(&self, index: Hash) -> Option<(Version, &'static str)> {
+        let Self { ledger, unseen } = self;
+        let rolled_back =
+            ledger.releases().into_iter().find(|it| it.model.index == index && ledger.is_rolled_back(it));
+        let unseen = unseen.iter().find_map(|(&version, &model)| (model == index).then_some(version));
+        let withdrawn = ledger.trust().recalled_as(ledger.track(), index).or(unseen);
+        rolled_back.map(|it| (it.version, "rolled back")).or(withdrawn.map(|it| (it, "withdrawn")))
+    }
+}
+
+/// How the line of a release begins. One folder may hold the keys of several fleets and tracks.
+fn heading(ledger: &Ledger) -> String {
+    format!("{} ", blake3::Hash::from(ledger.factory().id().0.0))
+}
+
+fn from_hex(text: &str) -> Option<Hash> {
+    blake3::Hash::from_hex(text).ok().map(|hash| Hash(hash.into()))
 }
 
 fn hash(model: &dyn ModelSource, place: Range<u64>) -> io::Result<String> {

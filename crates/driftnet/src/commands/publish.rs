@@ -33,7 +33,7 @@ use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::O
 pub struct Publish {
     /// The model: a file or a folder
     model: PathBuf,
-    /// Higher than every version so far [default: the next, unless the newest is this very model]
+    /// Higher than every version so far [default: the next unused one, unless the newest is this very model]
     #[arg(long)]
     version: Option<u32>,
     /// A short name, such as that of the training run. It is signed, and shown with the version
@@ -137,7 +137,8 @@ impl Publish {
         let last = key.and(key_file).map(|path| LastPublished::beside(path, &public, ledger));
         let published = PublishedFiles::open(key_file, self.records.is_none().then_some(station))?;
         let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
-        let version = Version(self.version.unwrap_or(ledger.releases()[0].version.0.saturating_add(1)));
+        let withdrawn = published.withdrawn(ledger);
+        let version = withdrawn.number(self.version)?;
         let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(ledger, past.fleet.as_ref()?));
         let base = ledger.base_for(version, base)?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
@@ -152,7 +153,7 @@ impl Publish {
         let preview = Preview::new(&manifest, past.forecast(version, base, delta), &packed.files, &model);
         preview.forecast.warn_if_slow();
         super::fit::warn_if_unfitted(&model.files, delta.len, base, &packed.base_model, ledger);
-        let mut concerns = review::concerns(ledger, version, digest, &packed.files);
+        let mut concerns = review::concerns(ledger, &withdrawn, version, digest, &packed.files);
         concerns.extend(published.concerns(ledger, &packed.introduced));
         if key.is_some() {
             warn(&preview);
@@ -170,7 +171,7 @@ impl Publish {
             .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
         if is_out {
-            published.note(digest, &packed.introduced);
+            published.note(ledger, &manifest, &packed.introduced);
         }
         delivered?;
         if self.destination.is_station() {

@@ -13,7 +13,10 @@ use driftnet_node::Ledger;
 use driftnet_release::{BLOCK_SIZE, Model, ModelFile, ModelSource, Version, places};
 use serde::Serialize;
 
-use super::terminal::{shown, warn};
+use super::{
+    introduced::Withdrawn,
+    terminal::{shown, warn},
+};
 
 /// Versions only rise, so a mistyped one cannot be taken back.
 const LONGEST_STEP: u32 = 100;
@@ -94,12 +97,16 @@ impl fmt::Display for Listing {
 }
 
 /// A sentence for each thing that the publisher may not have meant.
-pub fn concerns(ledger: &Ledger, version: Version, model: Model, listing: &Listing) -> Vec<String> {
-    let releases = ledger.releases();
-    let recalled = releases.iter().find(|release| release.model == model && ledger.is_rolled_back(release));
-    let recalled = recalled.map(|release| {
-        format!("These are the very bytes of version {}, which was rolled back.", release.version)
-    });
+pub fn concerns(
+    ledger: &Ledger,
+    withdrawn: &Withdrawn,
+    version: Version,
+    model: Model,
+    listing: &Listing,
+) -> Vec<String> {
+    let recalled = withdrawn.fate_of(model.index);
+    let recalled = recalled
+        .map(|(version, fate)| format!("These are the very bytes of version {version}, which was {fate}."));
     let missing =
         listing.0.iter().filter(|line| line.change == Change::Missing).map(|line| shown(&line.path));
     // A release of Driftnet's own program or config has had its files checked by name already.
@@ -110,7 +117,7 @@ pub fn concerns(ledger: &Ledger, version: Version, model: Model, listing: &Listi
             super::list(missing)
         )
     });
-    let newest = releases[0].version;
+    let newest = ledger.releases()[0].version;
     let jump = (version.0.saturating_sub(newest.0) > LONGEST_STEP).then(|| {
         format!(
             "Version {version} is far ahead of version {newest}, and no lower number can be used after it."

@@ -130,7 +130,7 @@ fn a_withdrawn_version_counts_as_recalled_and_its_successor_does_not() {
     harbour.publish(3);
     harbour.at_shore("rollback 3");
     harbour.at_shore("export records --records-only");
-    harbour.ok("rotate --fleet fleet --records records release --withdraw 2 --withdraw 3");
+    crate::a_withdrawal_counts_as_a_recall::rotate_and_free(&harbour, "records", &[2, 3]);
     harbour.at_shore("import fleet/amendments --withdraw");
     assert_eq!(harbour.run("rollout 2 wait --config shore/driftnet.toml").status.code(), Some(3));
 

@@ -1,8 +1,11 @@
-//! A rotation can withdraw a release, which then counts as rolled back, and leaves its number free.
+//! A rotation can withdraw a release, which then counts as rolled back. One that version 0.2.0 signed leaves
+//! the number free, and such rotations stay in a fleet's records.
 
 use std::{fs, os::unix::fs::symlink, sync::Arc};
 
-use driftnet_release::Direct;
+use driftnet::{BundleReader, BundleWriter};
+use driftnet_node::Ledgers;
+use driftnet_release::{Change, Direct, Secret, Version, role};
 use driftnet_shore::{AuditAction, Entry};
 use driftnet_store::{Contents, Job, RealDisk, Store, Volume};
 use rustix::process::Signal;
@@ -30,9 +33,31 @@ fn withdraw(harbour: &Harbour, version: u32, station: &str) {
     let amendments = || harbour.status("shore")["amendments"].as_u64().unwrap();
     let before = amendments();
     harbour.at_shore(&format!("export records{before} --records-only"));
-    harbour.ok(&format!("rotate --fleet fleet --records records{before} release --withdraw {version}"));
+    rotate_and_free(harbour, &format!("records{before}"), &[version]);
     harbour.ok(&format!("import fleet/amendments --withdraw --config {station}/driftnet.toml"));
     harbour.wait_until("shore has the rotation", || amendments() == before + 1);
+}
+
+/// Signs a rotation of the release key that says nothing of the withdrawn versions, as version 0.2.0 did. That kept no list of
+/// releases either.
+pub fn rotate_and_free(harbour: &Harbour, export: &str, versions: &[u32]) {
+    let export = BundleReader::new(fs::File::open(harbour.path(export)).unwrap(), None).unwrap();
+    let all = export.merge_into(None).unwrap();
+    let kept =
+        all.records().filter(|it| it.content.version().is_none_or(|Version(it)| !versions.contains(&it)));
+    let mut kept = Ledgers::with_records(all.trust().clone(), &Vec::from_iter(kept.cloned()));
+    let key = Secret::<role::Release>::from_seed([all.trust().epoch().0 as u8; 32]);
+    let mut rotation = kept.closing(|_| Vec::new()).unwrap();
+    rotation.keys.release = key.public();
+    let root = Secret::<role::Root>::from_text(&harbour.read("fleet/root.key")).unwrap();
+    kept.insert(Change::Rotate(rotation).sign(&root, all.trust()).unwrap());
+    let amendments = BundleWriter::new(Vec::new(), kept.main()).unwrap().finish().unwrap();
+    fs::write(harbour.path("fleet/amendments"), amendments).unwrap();
+    harbour.copy("fleet/release.key", "fleet/release-next.key");
+    fs::write(harbour.path("fleet/release-next.key"), key.to_text().as_bytes()).unwrap();
+    for folder in ["fleet", "shore/data"] {
+        fs::remove_file(harbour.path(folder).join("published-files")).unwrap();
+    }
 }
 
 fn publish_with_the_new_key(harbour: &Harbour, version: u32) {

@@ -17,6 +17,10 @@ const MOST_RELEASES: usize = 5000;
 const MOST_STAGES: usize = 2000;
 /// The limit on entries of every kind and of all tracks, which leaves room for the declarations.
 const MOST_IN_ALL: usize = 7500;
+/// The lowest of a track's withdrawn numbers are noted. Only a thief uses more, and weekly releases take 20 years to pass them.
+const MOST_WITHDRAWN: usize = 1000;
+/// An epoch must leave at least one in this many of the version numbers that it began with.
+const NUMBERS_LEFT: u32 = 16;
 /// Each of shore's stages includes the earlier ones, so the widest would do.
 const STAGES_OF_A_RELEASE: usize = 16;
 
@@ -31,11 +35,13 @@ pub enum Withdrawal {
 
 impl Ledgers {
     /// A rotation that keeps each track's releases of this epoch, but for those `withdrawn`, and the widest stages of
-    /// every recent release that stands. The rotation names the keys in force: replace some, and sign it.
+    /// the releases that stand. The rotation names the keys in force: replace some, and sign it.
     pub fn closing(&self, withdrawn: impl Fn(TrackName) -> Vec<Withdrawal>) -> Result<Rotation, LedgerError> {
         let mut rotation = self.main().keeping_only_declarations();
         let most_stages = MOST_STAGES / self.iter().len();
         self.iter().try_for_each(|it| it.close_into(&mut rotation, &withdrawn(it.track()), most_stages))?;
+        let room = MOST_IN_ALL.saturating_sub(rotation.releases.len() + rotation.stages.len());
+        self.iter().for_each(|it| it.note_withdrawn(&mut rotation, room / self.iter().len()));
         Ok(rotation)
     }
 }
@@ -76,7 +82,28 @@ impl Ledger {
         if listed.len() > MOST_RELEASES || is_overfull {
             return Err(LedgerError::TooManyToKeep(listed.len()));
         }
-        Ok(())
+        // No later rotation can withdraw what this one keeps, and versions only rise.
+        let left_after = |release: &Release| u32::MAX - release.version.0;
+        let before = kept.iter().copied().find(|it| !is_open(it)).unwrap_or(self.factory());
+        match listed.iter().rfind(|it| left_after(it) < left_after(before) / NUMBERS_LEFT) {
+            Some(release) => {
+                Err(LedgerError::TooHighToKeep { track: self.track(), version: release.version })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A withdrawn release takes its stages and its rollback with it, so the rotation is all that can tell of it afterwards.
+    /// `room` counts marks, of which a release takes at most two.
+    fn note_withdrawn(&self, rotation: &mut Rotation, room: usize) {
+        let open = self.by_version.values().filter(|it| it.epoch == self.trust().epoch() && !it.is_factory());
+        let withdrawn = open.filter(|it| !rotation.keeps(it)).take(MOST_WITHDRAWN.min(room / 2));
+        for release in Vec::from_iter(withdrawn) {
+            rotation.withdraw(release);
+            if self.is_rolled_back(release) || !self.stages(release).is_empty() {
+                rotation.recall(release);
+            }
+        }
     }
 
     /// The numbers that releases of this epoch may have, which a boat has forgotten. A rotation would withdraw those.
@@ -115,12 +142,13 @@ impl Ledger {
         found
     }
 
-    /// If there are too many, every release's widest comes before any release's second.
+    /// If there are too many, recent releases come first, and every release's widest comes before any release's second.
+    /// Boats may still run an older one, which could not be staged again.
     fn stages_to_keep(&self, kept: &[&Release], most: usize) -> BTreeSet<RecordId> {
         let window = self.window_of(kept);
-        let recent = kept.iter().filter(|it| window.has(it.version));
+        let wanted = kept.iter().filter(|it| window.has(it.version) || !self.is_rolled_back(it));
         let mut stages: BTreeMap<_, Vec<(&Stage, RecordId)>> =
-            recent.map(|release| ((release.version, release.id()), Vec::new())).collect();
+            wanted.map(|release| ((release.version, release.id()), Vec::new())).collect();
         for record in self.records() {
             if let Content::Stage(stage) = &record.content
                 && stage.epoch == self.trust().epoch()
@@ -137,7 +165,7 @@ impl Ledger {
             of_release.sort_by_cached_key(|(stage, _)| Reverse(width(stage)));
             ranked.extend(of_release.into_iter().take(STAGES_OF_A_RELEASE).enumerate());
         }
-        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.sort_by_key(|(rank, (stage, _))| (!window.has(stage.version), *rank));
         ranked.into_iter().take(most).map(|(_, (_, id))| id).collect()
     }
 

@@ -9,6 +9,10 @@ use super::Ledger;
 pub enum LedgerError {
     #[error("version {version} does not rise: the newest so far is {newest}, so publish a higher one")]
     DoesNotRise { version: Version, newest: Version },
+    #[error(
+        "version {0} was withdrawn, and no number is used twice; publish another, or leave out --version"
+    )]
+    Withdrawn(Version),
     #[error("there is no version {0}; `driftnet status` lists the versions")]
     Unknown(Version),
     #[error("the release that this one is based on is not known here")]
@@ -36,6 +40,11 @@ pub enum LedgerError {
          `--withdraw unstaged` or a range such as `--withdraw 66-`"
     )]
     TooManyToKeep(usize),
+    #[error(
+        "version {version} leaves too few numbers for later releases, and a rotation would keep it for good, even if it is \
+         rolled back; add `--withdraw {track}:{version}-`"
+    )]
+    TooHighToKeep { track: TrackName, version: Version },
     #[error("this station knows no track named {track}; its tracks are: {known}")]
     NoSuchTrack { track: TrackName, known: String },
 }
@@ -54,6 +63,9 @@ impl Ledger {
         let newest = self.releases()[0].version;
         if version <= newest {
             return Err(LedgerError::DoesNotRise { version, newest });
+        }
+        if self.trust().has_withdrawn(self.track(), version) {
+            return Err(LedgerError::Withdrawn(version));
         }
         base.map_or(Ok(self.newest_live()), |base| self.live_release(base))
     }

@@ -98,14 +98,11 @@ fn withdrawn_versions_do_not_crowd_honest_stages_out_of_a_rotation() {
         let published = office.publish(version.0);
         office.stage(&published);
     }
-    assert_eq!(
-        office
-            .ledgers()
-            .closing(|_| vec![Withdrawal::Versions(Version(3)..=Version(u32::MAX))])
-            .unwrap()
-            .stages,
-        [stage.id].into()
-    );
+    let rotation =
+        office.ledgers().closing(|_| vec![Withdrawal::Versions(Version(3)..=Version(u32::MAX))]).unwrap();
+    let kept = office.records.iter().map(|record| record.id).filter(|id| rotation.stages.contains(id));
+    assert_eq!(Vec::from_iter(kept), [stage.id]);
+    assert_eq!(rotation.stages.len(), 1 + 2 * forged.len(), "each withdrawn release leaves two marks");
 }
 
 #[test]
