@@ -9,7 +9,9 @@ use std::io::{self, Read, Write};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftnet_node::{BundlePart, Ledger, Ledgers};
-use driftnet_release::{Chunk, Direct, MAX_RECORD_SIZE, Record, Release, Trust, Verified, VerifyError};
+use driftnet_release::{
+    Chunk, Direct, MAX_RECORD_SIZE, Record, Release, Rollback, Trust, Verified, VerifyError,
+};
 
 const LABEL: &[u8; 18] = b"driftnet bundle 1\n";
 /// How the label of every format begins.
@@ -26,6 +28,7 @@ const DELTA: u8 = 3;
 const PART_SIZE: usize = 2 << 20;
 
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
+const REFUSED: &str = "a record in it is refused";
 
 pub struct BundleWriter<W>(W);
 
@@ -91,6 +94,16 @@ pub struct BundleReader<R> {
     entry: (u8, Bytes),
     /// How many chunks of that entry's delta have been read.
     chunks_read: usize,
+    fulfilled: Vec<Rollback>,
+}
+
+/// What a station would make of a bundle.
+pub struct Inspected {
+    pub ledgers: Ledgers,
+    /// The bundle's release, if `publish` wrote the bundle.
+    pub published: Option<Release>,
+    /// It was made from a station's records, so its amendments are in force there. Otherwise it is from the fleet's folder.
+    pub is_from_a_station: bool,
 }
 
 impl<R: Read> BundleReader<R> {
@@ -112,26 +125,33 @@ impl<R: Read> BundleReader<R> {
             ensure!(charter.bytes() == trust.bytes(), "it is another fleet's");
             entry = read_entry(&mut input)?;
         }
-        Ok(Self { input, trust, export, entry, chunks_read: 0 })
+        Ok(Self { input, trust, export, entry, chunks_read: 0, fulfilled: Vec::new() })
     }
 
     /// Adds the bundle's records to those that are `known`. The bundle's deltas are verified, and dropped.
     pub fn merge_into(self, known: Option<Ledgers>) -> Result<Ledgers> {
-        Ok(self.inspect(known)?.0)
+        Ok(self.inspect(known)?.ledgers)
     }
 
-    /// Merges as [`merge_into`](Self::merge_into) does. Also returns the bundle's release, if `publish` wrote the bundle.
-    pub fn inspect(mut self, known: Option<Ledgers>) -> Result<(Ledgers, Option<Release>)> {
+    /// Merges as [`merge_into`](Self::merge_into) does, and says what kind of bundle it is.
+    pub fn inspect(mut self, known: Option<Ledgers>) -> Result<Inspected> {
+        let mut is_from_a_station = self.export;
         let (mut ledgers, mut published) = (known.unwrap_or_else(|| Ledgers::new(self.trust.clone())), None);
         while let Some(part) = self.next_part()? {
             if !self.export && !part.chunks.is_empty() {
                 published = part.records[0].content.release().cloned();
             }
+            is_from_a_station |= part.records.iter().any(|it| !it.content.is_roots());
             part.records.into_iter().for_each(|record| _ = ledgers.insert(record));
         }
         // The end is five zeros, and so is the start of a tail that was never written.
         ensure!(self.input.read(&mut [0]).context(CUT_SHORT)? == 0, CUT_SHORT);
-        Ok((ledgers, published))
+        Ok(Inspected { ledgers, published, is_from_a_station })
+    }
+
+    /// The rollbacks that have been passed over, since a rotation has withdrawn what they forbid.
+    pub fn fulfilled(&self) -> &[Rollback] {
+        &self.fulfilled
     }
 
     pub fn is_export(&self) -> bool {
@@ -182,12 +202,17 @@ impl<R: Read> BundleReader<R> {
         Ok(chunks)
     }
 
-    fn verify_entry(&self) -> Result<Option<Verified<Record>>> {
+    fn verify_entry(&mut self) -> Result<Option<Verified<Record>>> {
         match self.trust.verify(self.entry.1.clone()) {
             Err(VerifyError::Outdated) if self.export => Ok(None),
             // Any bundle may begin with a label that has been replaced since.
             Err(VerifyError::Lapsed) => Ok(None),
-            result => result.map(Some).context("a record in it is refused"),
+            Err(VerifyError::Outdated) => {
+                let rollback = self.trust.fulfilled(&self.entry.1).ok_or(VerifyError::Outdated);
+                self.fulfilled.push(rollback.context(REFUSED)?);
+                Ok(None)
+            }
+            result => result.map(Some).context(REFUSED),
         }
     }
 }

@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     BundleReader,
+    bundle::Inspected,
     control::Client,
     files,
     status::{StationStatus, words},
@@ -56,7 +57,7 @@ impl Import {
         let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
         let file = rereadable(&self.file)?;
         // This also reads all of the file, so that a damaged one has no effect at all.
-        let (after, published) =
+        let Inspected { ledgers: after, published, is_from_a_station } =
             busy("Verifying", || open(rewound(&file)?, Some(&before))?.inspect(Some(before)))?;
         let published = published.filter(|release| !release.is_factory());
         if let Some(release) = &published {
@@ -64,17 +65,19 @@ impl Import {
             caught_up(&station)?;
             ensure_kept(release, after.of(release.track())?, &station.on_track(release.track()))?;
         }
+        // A rotation that is in force at another station will come by radio anyway, and a rollback may be behind it.
+        let must_ask = !self.withdraw && !is_from_a_station;
         let withdrawn: Vec<_> =
             live.iter().filter(|release| !after.trust().upholds_release(release)).collect();
         ensure!(
-            withdrawn.is_empty() || self.withdraw,
+            withdrawn.is_empty() || !must_ask,
             "a rotation in it does not keep version {}, which boats would then stop running; \
              if that is intended, add --withdraw",
             versions(&withdrawn)
         );
         let rotates = after.trust().epoch() != epoch;
         let staged = if rotates { station.every_status()? } else { Vec::new() };
-        for fleet in staged.iter().filter_map(|it| it.fleet.as_ref()).filter(|_| !self.withdraw) {
+        for fleet in staged.iter().filter_map(|it| it.fleet.as_ref()).filter(|_| must_ask) {
             Self::ensure_stages_stand(&file, &station, fleet)?;
         }
         let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);
@@ -83,6 +86,9 @@ impl Import {
             published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))
         {
             tell_of_copies(&station, &release);
+        }
+        if !withdrawn.is_empty() && !self.withdraw {
+            warn(format_args!("Warning: a rotation in it has withdrawn version {}.", versions(&withdrawn)));
         }
         // The import has taken effect, so an error from here on is ignored.
         for before in staged {
@@ -103,15 +109,29 @@ impl Import {
                 .get(&release.version)
                 .map_or(0.0, |it| it.min(before.staged_percent(release)))
         };
-        let own: Vec<_> = before.live().map(|release| (release.clone(), own(release))).collect();
+        let own: Vec<_> = before
+            .live()
+            .map(|release| (release.clone(), own(release), before.stages(release).to_vec()))
+            .collect();
         let after = open(rewound(file)?, Some(&all))?.merge_into(Some(all))?.into_ledger(fleet.track)?;
-        for (release, percent) in own.iter().filter(|(release, _)| after.is_recent(release.version)) {
+        for (release, percent, stages) in &own {
             let (version, left) = (release.version, after.staged_percent(release));
             ensure!(
                 left >= *percent,
                 "shore has staged version {version} to {percent}%, and a rotation in it keeps only {left}%, so some boats \
                  would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{flag}`"
             );
+            let is_left_out = |boat| {
+                stages.iter().any(|stage| stage.percent <= *percent && stage.includes(boat))
+                    && !after.stages(release).iter().any(|stage| stage.includes(boat))
+            };
+            if let Some(boat) = fleet.boats.iter().find(|boat| is_left_out(boat.id)) {
+                bail!(
+                    "a rotation in it voids the stage of version {version} that includes {}, so some boats would never get \
+                     it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{flag}`",
+                    boat.name
+                );
+            }
         }
         Ok(())
     }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, os::unix::net::UnixStream};
 
 use anyhow::{Result, ensure};
-use driftnet_release::ReleaseId;
+use driftnet_node::Ledgers;
+use driftnet_release::{Content, Record, ReleaseId, Rollback};
 
 use super::{Server, VerifiedRequest};
 use crate::{
@@ -37,7 +38,7 @@ impl Server {
         while let Some(part) = bundle.next_part()? {
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
-            let mut news = part.records.iter().filter(|it| known.record(it.id.into()).is_none()).peekable();
+            let mut news = part.records.iter().filter(|it| would_change(&known, it)).peekable();
             let is_news = is_records && news.peek().is_some();
             ensure!(
                 matches!(call.request, Request::Amend) || !news.any(|it| it.content.is_roots()),
@@ -58,7 +59,24 @@ impl Server {
         if !bundle.is_export() && !releases.is_empty() {
             self.ensure_taken(stream, &releases)?;
         }
+        bundle.fulfilled().iter().try_for_each(|rollback| self.ensure_not_live(stream, rollback))?;
         Ok(reply)
+    }
+
+    /// Version 0.2.0 let a later release take a withdrawn number, and an earlier rollback does not forbid that release.
+    fn ensure_not_live(
+        &self,
+        stream: &UnixStream,
+        &Rollback { track, version, .. }: &Rollback,
+    ) -> Result<()> {
+        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
+        ensure!(
+            ledgers.of(track)?.live_release(version).is_err(),
+            "it rolls back a version {version} that was withdrawn, and another release has that number; to stop that one, run \
+             `driftnet rollback {version}{}`",
+            track.flag()
+        );
+        Ok(())
     }
 
     /// Fails unless the ledger now has each of the `releases`. The node also confirms a part that leaves its delta
@@ -69,4 +87,10 @@ impl Server {
         ensure!(releases.is_subset(&known), "some of its delta has been cleared away meanwhile; try again");
         Ok(())
     }
+}
+
+/// A station drops a declaration that a later one replaces, so it lacks some records that are no news.
+fn would_change(known: &Ledgers, record: &Record) -> bool {
+    let is_replaced = matches!(&record.content, Content::Declaration(it) if known.trust().has_replaced(it));
+    !is_replaced && known.record(record.id.into()).is_none()
 }
