@@ -14,22 +14,25 @@ use driftnet_node::{Ledger, Withdrawal};
 use driftnet_release::{BoatId, Change, Public, Role, Roster, SigningKey, Subject, TrackName, Version, role};
 use serde_json::json;
 
-use super::{Format, carry, fleet::Fleet, list, shores::ShoreNames};
+use super::{Format, carry, certify, fleet::Fleet, list, shores::ShoreNames};
 use crate::{
     identity::{self, Nameplate, random_seed},
-    keys::{self, NewKeys, UsedKeys},
+    keys::{Key, NewKeys, UsedKeys},
     status::words,
 };
 
 /// The most ranges of versions that a refusal names.
 const NAMED: usize = 16;
 
+/// A track, and its own release key.
+type TrackKey = (TrackName, Public<role::Release>);
+
 #[derive(Args)]
 pub struct Rotate {
     /// The folder that `new-fleet` made
     #[arg(long, value_name = "FOLDER")]
     fleet: PathBuf,
-    /// The keys to replace
+    /// The keys to replace. `root` with `release`, and no --track, also replaces each track's own key that is a file
     #[arg(required = true)]
     keys: Vec<KeyRole>,
     /// A fresh `driftnet export`. Of the releases and stages signed so far, only those in it will stand. Can be given again,
@@ -40,7 +43,7 @@ pub struct Rotate {
     /// track. Put another track's name in front, as in classifier:7. Can be given more than once
     #[arg(long, value_name = "VERSIONS", value_parser = withdrawal)]
     withdraw: Vec<(Option<TrackName>, Withdrawal)>,
-    /// The track whose own release key is replaced, and that --withdraw is about
+    /// The track whose own release key is replaced, and whose versions --withdraw names
     #[arg(long, value_name = "NAME")]
     track: Option<TrackName>,
     /// Go ahead even if the records may lack old releases, as a boat's do. Those are withdrawn from the whole fleet
@@ -91,7 +94,8 @@ impl Rotate {
         let mut rotation = fleet.ledgers.closing(|track| self.withdrawn_from(track))?;
         fleet.ledgers.iter().try_for_each(|ledger| self.ensure_nothing_forgotten(ledger))?;
         let mut track_key = self.track_key(&fleet)?;
-        track_key.iter().for_each(|(_, old)| rotation.retire(old));
+        let (exposed, spared) = self.other_track_keys(&fleet);
+        track_key.iter().chain(&exposed).for_each(|(_, old)| rotation.retire(old));
         if self.keys.contains(&KeyRole::Root) {
             // The roll call is saved with the rotation, or not at all.
             let roll_call =
@@ -111,23 +115,40 @@ impl Rotate {
         let made: BTreeMap<_, _> = made.into_iter().flatten().collect();
         fleet.sign(Change::Rotate(rotation), &root)?;
         track_key.map(|(track, key)| fleet.declare(Subject::TrackKey { track, key })).transpose()?;
+        let mut track_keys = BTreeMap::new();
+        for (track, _) in exposed {
+            let key = Key::<role::Release>::random();
+            track_keys.insert(track, identity::add_key(&self.fleet, &key)?.display().to_string());
+            fleet.declare(Subject::TrackKey { track, key: key.public() })?;
+        }
         fleet.save()?;
 
         let mut lines: Vec<_> =
             made.iter().map(|(role, path)| format!("The new {role} key is {path}.")).collect();
+        lines.extend(
+            track_keys.iter().map(|(track, path)| format!("The new key of the track {track} is {path}.")),
+        );
+        if self.keys.contains(&KeyRole::Release) {
+            lines.extend(spared.iter().map(|(track, _)| {
+                format!("The track {track} keeps its own key; `driftnet rotate release --track {track}` replaces that.")
+            }));
+        }
         if self.keys.contains(&KeyRole::Rollout) {
             lines.push("Copy the new rollout key into shore's identity folder, and restart shore.".into());
         }
         let live: Vec<_> = fleet.ledgers.iter().flat_map(Ledger::live).collect();
         lines.push(format!("Live versions after the rotation: {}.", carry::versions(&live)));
         lines.push(fleet.next_step());
-        format.tell(json!({ "keys": made, "live": carry::numbers(&live) }), lines.join("\n"))
+        format.tell(
+            json!({ "keys": made, "track_keys": track_keys, "live": carry::numbers(&live) }),
+            lines.join("\n"),
+        )
     }
 
     fn withdrawn_from(&self, track: TrackName) -> Vec<Withdrawal> {
-        let applies = |(named, what): &&(Option<TrackName>, Withdrawal)| match named.or(self.track) {
+        let applies = |(named, what): &&(Option<TrackName>, Withdrawal)| match *named {
             Some(named) => named == track,
-            None => track.is_default() || *what == Withdrawal::Unstaged,
+            None => self.track.unwrap_or_default() == track || *what == Withdrawal::Unstaged,
         };
         self.withdraw.iter().filter(applies).map(|(_, what)| what.clone()).collect()
     }
@@ -146,7 +167,7 @@ impl Rotate {
     }
 
     /// The track whose own release key is to be replaced, and that key.
-    fn track_key(&self, fleet: &Fleet) -> Result<Option<(TrackName, Public<role::Release>)>> {
+    fn track_key(&self, fleet: &Fleet) -> Result<Option<TrackKey>> {
         let track = self.track.filter(|track| !track.is_default() && self.keys.contains(&KeyRole::Release));
         let Some(track) = track else { return Ok(None) };
         let own = fleet.trust().release_key(track).filter(|key| *key != fleet.trust().keys().release);
@@ -154,6 +175,19 @@ impl Rotate {
             format!("the fleet's release key signs for {track}; leave out --track to replace it")
         })?;
         Ok(Some((track, own)))
+    }
+
+    /// The own keys of the tracks that --track does not name: those to replace, and those to leave. `root` with `release`
+    /// answers a theft of the fleet's folder, where every key was made that is not kept outside Driftnet.
+    fn other_track_keys(&self, fleet: &Fleet) -> (Vec<TrackKey>, Vec<TrackKey>) {
+        let trust = fleet.trust();
+        let replaces_all =
+            self.track.is_none() && [KeyRole::Root, KeyRole::Release].iter().all(|it| self.keys.contains(it));
+        let others = trust.tracks().into_iter().filter(|&track| Some(track) != self.track);
+        let keys = others.filter_map(|track| Some((track, trust.release_key(track)?)));
+        keys.filter(|(_, key)| *key != trust.keys().release).partition(|(_, key)| {
+            replaces_all && !identity::find_key(&fleet.folder, key).is_ok_and(|it| it.is_outside())
+        })
     }
 
     /// Returns the role and file of the new key, if one was asked for.
@@ -204,7 +238,7 @@ impl Revoke {
         let shore = if shore_named.is_empty() {
             fleet.shore_key()?.public()
         } else {
-            let key = keys::Key::<role::Boat>::random();
+            let key = Key::<role::Boat>::random();
             identity::add_key(&fleet.folder, &key)?;
             key.public()
         };
@@ -216,6 +250,7 @@ impl Revoke {
             format!("Made a new frame key for the {remaining} boats that remain.\n{}", fleet.next_step());
         if !shore_named.is_empty() {
             text += "\nRotate the rollout key too, then make another station with `driftnet new-shore`.";
+            text += &certify::retire_authorities(&fleet);
         }
         format.tell(json!({ "revoked": self.names, "boats": remaining }), text)
     }

@@ -67,6 +67,26 @@ fn number_of(fleet: &Fleet, name: &str) -> Result<BoatId> {
     })
 }
 
+/// A certificate cannot be revoked, so a stolen one is shut out by making the next under another authority. Returns the lines
+/// that tell the operator what is left to do.
+pub fn retire_authorities(fleet: &Fleet) -> String {
+    let retire = |service: Service| {
+        let path = fleet.folder.join(service.authority_key());
+        let again =
+            "run `driftnet certify` again for every station and etcd member that had a certificate from it";
+        match fs::rename(&path, path.with_extension("retired"))
+            .and_then(|()| fs::File::open(&fleet.folder)?.sync_all())
+        {
+            Ok(()) => format!("\n{} is retired, so {again}.", path.display()),
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            Err(error) => {
+                format!("\nWarning: cannot retire {} ({error}). Delete it, and {again}.", path.display())
+            }
+        }
+    };
+    [Service::Backhaul, Service::Etcd].map(retire).concat()
+}
+
 /// The key is made when it is first needed.
 fn authority_key(fleet: &Fleet, service: Service) -> Result<String> {
     let path = fleet.folder.join(service.authority_key());
