@@ -85,14 +85,25 @@ pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Key<R>> {
 }
 
 /// Every key of this role in the folder: `ROLE.key`, and any `ROLE-FINGERPRINT.key` that has succeeded it.
+///
+/// A file that cannot be used may be a retired key's, so it is an error only if no other can.
 pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Key<R>>> {
-    let mut keys = Vec::new();
+    let (mut keys, mut errors) = (Vec::new(), Vec::new());
     for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         if is_key_of::<R>(&name) {
-            keys.push(read_key_file(&path)?);
+            match read_key_file(&path) {
+                Ok(key) => keys.push(key),
+                Err(error) => errors.push(error),
+            }
         }
+    }
+    for error in errors {
+        if keys.is_empty() {
+            return Err(error);
+        }
+        crate::warn(format_args!("Warning: {error:#}."));
     }
     ensure!(!keys.is_empty(), "this fleet's {}.key is needed in {}", R::NAME, folder.display());
     Ok(keys)

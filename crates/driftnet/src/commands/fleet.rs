@@ -117,6 +117,7 @@ impl NewShore {
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
         let (draft, mut shores) = (DraftFolder::new(&self.out)?, ShoreNames::read(&fleet)?);
+        let is_new = shores.number_of(&self.name).is_none();
         let plate = Nameplate { number: shores.enrol(&fleet, &self.name)?, name: self.name };
         let mark = fleet.folder.join(HAS_SHORE);
         let has_shore = fs::exists(&mark).with_context(|| format!("cannot look for {}", mark.display()))?;
@@ -137,6 +138,9 @@ impl NewShore {
         let replaces = has_shore && !joins;
         if replaces {
             restored::mark(&Data::open(&station.path().join(config::DATA))?)?;
+        }
+        if is_new {
+            shores.save(&fleet)?;
         }
         station.finish()?;
         let mut text = format!(

@@ -37,7 +37,7 @@ impl ShoreNames {
         BoatId::shore(self.0.iter().position(|other| other == name)?)
     }
 
-    /// A name that is known keeps its number, so that the new station replaces the old.
+    /// A name that is known keeps its number, so that the new station replaces the old. A new one needs [`save`](Self::save).
     pub fn enrol(&mut self, fleet: &Fleet, name: &str) -> Result<BoatId> {
         if let Some(number) = self.number_of(name) {
             return Ok(number);
@@ -54,7 +54,10 @@ impl ShoreNames {
             format!("a fleet has room for {} shores; use the name of one that is gone", BoatId::MOST_SHORES)
         })?;
         self.0.push(name.into());
-        files::replace(&fleet.folder.join(FILE), (self.0[1..].join("\n") + "\n").as_bytes())?;
         Ok(number)
+    }
+
+    pub fn save(&self, fleet: &Fleet) -> Result<()> {
+        files::replace(&fleet.folder.join(FILE), (self.0[1..].join("\n") + "\n").as_bytes())
     }
 }
