@@ -1,0 +1,207 @@
+//! What a rotation or a declaration leaves out stays used and forbidden, and holds up no rollback.
+
+use serde_json::Value;
+
+use crate::{a_withdrawal_counts_as_a_recall::rotate_and_free, harbour::Harbour};
+
+const SHORE: &str = "--config shore/driftnet.toml";
+const ROTATE: &str = "rotate --fleet fleet --records records --json";
+
+fn shore_alone() -> Harbour {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    harbour.start("shore");
+    harbour
+}
+
+fn json(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+fn assert_version_2_is_remembered(harbour: &Harbour, key: &str) {
+    harbour.write_model(3);
+    harbour.refused(
+        &format!("publish model2 --key {key} {SHORE}"),
+        &["very bytes of version 2", "only version 2 had"],
+    );
+    harbour.refused(&format!("publish model3 --version 2 --yes --key {key} {SHORE}"), &["used twice"]);
+    assert!(harbour.at_shore(&format!("publish model3 --key {key}")).contains("Signed version 3."));
+}
+
+#[test]
+fn a_withdrawn_number_stays_used_and_its_rolled_back_bytes_are_asked_about() {
+    let harbour = shore_alone();
+    harbour.publish(2);
+    harbour.at_shore("rollback 2");
+    harbour.at_shore("export records --records-only");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} release --withdraw unstaged")));
+    harbour.at_shore("import fleet/amendments");
+    assert_version_2_is_remembered(&harbour, rotated["keys"]["release"].as_str().unwrap());
+}
+
+#[test]
+fn even_if_the_release_came_after_the_export() {
+    let harbour = shore_alone();
+    harbour.at_shore("export records --records-only");
+    harbour.release(2);
+    harbour.at_shore("rollback 2 --out rollback");
+    harbour.at_shore("import rollback");
+    harbour.ok(&format!("{ROTATE} root"));
+    harbour.at_shore("import fleet/amendments");
+    assert_version_2_is_remembered(&harbour, "fleet/release.key");
+    harbour.at_shore("import rollback");
+}
+
+#[test]
+fn a_rollback_is_not_confirmed_while_a_later_release_has_its_number() {
+    let harbour = shore_alone();
+    harbour.publish(2);
+    harbour.at_shore("rollback 2 --out rollback");
+    harbour.at_shore("export records --records-only");
+    rotate_and_free(&harbour, "records", &[2]);
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.at_shore("publish model2 --version 2 --key fleet/release-next.key");
+    harbour.refused(&format!("import rollback {SHORE}"), &["driftnet rollback 2"]);
+}
+
+#[test]
+fn no_number_is_kept_that_leaves_none_to_publish() {
+    let harbour = shore_alone();
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 4294967295 --key fleet/release.key --yes");
+    harbour.at_shore("rollback 4294967295");
+    harbour.at_shore("export records --records-only");
+    harbour.refused(&format!("{ROTATE} root"), &["--withdraw default:4294967295-"]);
+    harbour.ok(&format!("{ROTATE} root --withdraw default:4294967295-"));
+    harbour.at_shore("import fleet/amendments");
+    harbour.publish(3);
+}
+
+/// Auk is off, so brant hears nothing of shore.
+#[test]
+fn an_island_takes_a_rollback_with_the_withdrawal_that_it_missed() {
+    let mut harbour = shore_alone();
+    harbour.start("brant");
+    harbour.publish(2);
+    harbour.publish(3);
+    harbour.at_shore("export records --records-only");
+    harbour.ok("import records --config brant/driftnet.toml");
+    harbour.ok(&format!("{ROTATE} release --withdraw 3"));
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.at_shore("rollback 2 --out rollback");
+    harbour.ok("import rollback --config brant/driftnet.toml");
+    let newest = &harbour.status("brant")["releases"][0];
+    assert!(newest["version"] == 2 && newest["rolled_back"] == true, "{newest}");
+}
+
+#[test]
+fn a_rollback_is_taken_though_a_label_has_changed_since() {
+    let harbour = shore_alone();
+    let label = |boat| {
+        harbour.ok(&format!("label {boat} --add gpu --fleet fleet"));
+        harbour.at_shore("import fleet/amendments");
+    };
+    label("auk");
+    harbour.publish(2);
+    harbour.at_shore("rollback 2 --out rollback");
+    label("brant");
+    harbour.at_shore("import rollback");
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
+}
+
+#[test]
+fn a_stage_that_was_repeated_for_more_boats_is_voided_only_on_purpose() {
+    let harbour = shore_alone();
+    harbour.publish(2);
+    for (boat, export) in [("auk", "records"), ("brant", "later")] {
+        harbour.ok(&format!("label {boat} --add gpu --fleet fleet"));
+        harbour.at_shore("import fleet/amendments");
+        harbour.at_shore("stage 2 --percent 100 --only gpu");
+        harbour.at_shore(&format!("export {export} --records-only"));
+    }
+    harbour.ok(&format!("{ROTATE} release"));
+    harbour.refused(&format!("import fleet/amendments {SHORE}"), &["brant", "--withdraw"]);
+}
+
+#[test]
+fn the_stage_of_a_release_that_is_no_longer_recent_is_kept() {
+    let mut harbour = Harbour::empty(&["auk"]);
+    harbour.write_model(1);
+    harbour.ok("new-fleet fleet --model model1 --history 16");
+    harbour.ok("enrol --fleet fleet --out . auk --label ice");
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 100 --only ice");
+    (3..=18).for_each(|version| harbour.publish(version));
+    harbour.at_shore("export records --records-only");
+    harbour.ok(&format!("{ROTATE} release"));
+    harbour.at_shore("import fleet/amendments");
+    let second = &harbour.status("shore")["releases"][16];
+    assert!(second["version"] == 2 && second["staged_percent"] == 100.0, "{second}");
+}
+
+/// Returns the track's key.
+fn add_sorter(harbour: &Harbour) -> String {
+    let made = json(&harbour.ok("new-track sorter --fleet fleet --model model1 --own-key --json"));
+    harbour.at_shore("import fleet/sorter.track");
+    made["key"].as_str().unwrap().into()
+}
+
+#[test]
+fn unstaged_is_about_every_track() {
+    let harbour = shore_alone();
+    add_sorter(&harbour);
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} release --track sorter --withdraw unstaged")));
+    assert_eq!(rotated["live"].to_string(), "[1]");
+}
+
+#[test]
+fn no_tracks_key_outlives_a_stolen_fleet_folder() {
+    let harbour = shore_alone();
+    let old = add_sorter(&harbour);
+    harbour.at_shore("export records --records-only");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} root release")));
+    harbour.at_shore("import fleet/amendments");
+    harbour.write_model(2);
+    harbour.refused(&format!("publish model2 --track sorter --key {old} {SHORE}"), &["not the key in force"]);
+    let new = rotated["track_keys"]["sorter"].as_str().unwrap();
+    harbour.at_shore(&format!("publish model2 --track sorter --key {new}"));
+}
+
+#[test]
+fn no_certificate_outlives_a_stolen_shore() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.ok("certify shore --host 127.0.0.1 --fleet fleet --out before");
+    harbour.ok("revoke shore --fleet fleet");
+    harbour.ok("certify shore --host 127.0.0.1 --fleet fleet --out after");
+    for authority in ["backhaul-ca", "etcd-ca"] {
+        let [old, new] = ["retired", "key"].map(|it| harbour.read(&format!("fleet/{authority}.{it}")));
+        assert!(!old.is_empty() && !new.is_empty() && old != new, "{authority}");
+    }
+}
+
+#[test]
+fn a_refused_new_shore_leaves_no_name_behind() {
+    let harbour = Harbour::new(&["auk"]);
+    std::fs::rename(harbour.path("fleet/root.key"), harbour.path("root.key")).unwrap();
+    harbour.refused("new-shore --fleet fleet --name shore-west --out west", &["root.key"]);
+    harbour.copy("root.key", "fleet/root.key");
+    assert!(!harbour.ok("new-shore --fleet fleet --out another").contains("one of several"));
+}
+
+#[test]
+fn a_spoilt_retired_key_blocks_no_rollback() {
+    let mut harbour = shore_alone();
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} rollout")));
+    harbour.copy(rotated["keys"]["rollout"].as_str().unwrap(), "shore/identity");
+    harbour.at_shore("import fleet/amendments");
+    harbour.stop("shore", rustix::process::Signal::TERM);
+    std::fs::write(harbour.path("shore/identity/rollout.key"), [0; 64]).unwrap();
+    harbour.start("shore");
+    harbour.at_shore("rollback 2");
+}
