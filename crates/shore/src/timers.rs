@@ -112,10 +112,17 @@ pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
 
 /// The lead lapses this long after the last request that asked for it.
 pub const LEASE: Duration = seconds(8);
+/// A shore that has not asked for the lead for this long has lost it, and another has had time to take it.
+pub(crate) const HANDOVER_TIME: Duration = seconds(LEASE.as_secs() + 3);
+/// A shore that has no link to another offers them the lead after this long, and then again at this interval.
+pub(crate) const FIRST_OFFER_DELAY: Duration = seconds(20);
+pub(crate) const OFFER_INTERVAL: Duration = seconds(600);
+/// How long the loss of a connection to a shore counts against that shore.
+pub(crate) const DROP_MEMORY: Duration = seconds(120);
+/// How long new shores wait for one that has the fleet's history, before they begin the shared log afresh.
+pub(crate) const FOUNDING_DELAY: Duration = seconds(30);
 /// A shore reads the shared log again at its first turn after this long. Shore has a turn at least once a second.
 pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
-/// A shore that has read nothing from the shared log this long after its start is cut off, and goes by its own disk.
-pub(crate) const FIRST_READ_TIMEOUT: Duration = seconds(5);
 /// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs
 /// time out twice.
 pub(crate) const MAJORITY_TIMEOUT: Duration = seconds(12);
@@ -138,3 +145,7 @@ pub(crate) const MIN_BOOT_INTERVAL: Duration = seconds(60);
 pub(crate) const SHORE_ALERT_DELAY: Duration = seconds(30);
 /// How often a shore asks the others for archived volumes that it lacks.
 pub(crate) const ARCHIVE_SYNC_INTERVAL: Duration = seconds(10);
+/// After the shared log has grown for this long with no lull, the shores leave one.
+pub(crate) const LONGEST_RUSH: Duration = seconds(4);
+/// In a lull no shore begins an order, so one that is far from etcd has time to read the log and then write to it.
+pub(crate) const LULL: Duration = seconds(1);

@@ -21,6 +21,7 @@ mod recovery;
 mod reverts;
 mod rollout;
 mod signing;
+mod summaries;
 mod tracks;
 mod view;
 
@@ -81,6 +82,7 @@ pub struct Shore {
     reports: ReportTable,
     judging: Judging,
     look_at: Time,
+    summary_due_since: Option<Time>,
     /// The last boat that was heard of and that the roster lacked.
     stranger: Option<BoatId>,
 
@@ -110,7 +112,7 @@ impl Shore {
         unix_s: u64,
     ) -> Self {
         let cluster = credentials.membership.clone().map(Cluster::new);
-        let log = LocalLog::open(&contents.notes);
+        let log = LocalLog::open(&contents.notes).shared_as(cluster.is_some().then_some(settings.id));
         let volumes = Volumes::new(settings.retention.audit_volumes.get());
         let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
         let second_is_blank = contents.second_is_blank;
@@ -123,6 +125,7 @@ impl Shore {
             second_shore: SecondShore::new(node.boot(), cluster.is_none()),
             missing_lists: MissingLists::new(now),
             logs: Logs::default(),
+            summary_due_since: None,
             questions: Questions::new(now, node.boot()),
             node,
             out: Outputs::default(),
@@ -153,7 +156,6 @@ impl Shore {
         if second_is_blank {
             shore.on_each_track(Self::handle_blank_second);
         }
-        shore.on_each_track(Self::log_lost_rollbacks);
         shore
     }
 
@@ -192,7 +194,7 @@ impl Shore {
         let ledger = self.node.ledger();
         match notice {
             Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
-            Notice::Held(ticket) => self.await_majority(ticket, None),
+            Notice::Held(ticket) => self.enqueue(ticket, TrackName::DEFAULT, None),
             Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
@@ -215,6 +217,7 @@ impl Shore {
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.recovery.review(self.now, has_neighbours, in_doubt);
                 self.review_signer();
+                self.review_summaries();
                 self.review_peers();
                 self.review();
             }
@@ -234,7 +237,7 @@ impl Shore {
                 if self.watch_if_due() {
                     self.on_each_track(Self::log_alerts);
                 }
-                self.on_any_track(Self::recall_if_sick);
+                self.recall_the_sick();
                 self.refuse_overdue_orders();
             }
             Some(_) => {}
@@ -255,13 +258,14 @@ impl Shore {
             self.log_catching_up();
             self.note_arrived_logs();
             self.on_each_track(|shore| {
+                shore.log_lost_rollbacks();
                 shore.follow_delivery();
                 shore.watch_for_lost_bytes();
                 shore.log_boats_without_fallback();
                 shore.log_alerts();
             });
         }
-        if !self.on_any_track(Self::recall_if_sick) && self.may_steer() {
+        if !self.recall_the_sick() && self.may_steer() {
             // Any later entry would void a stage that is still on its way to the disk.
             self.on_any_track(|shore| {
                 shore.steer();
