@@ -125,7 +125,7 @@ pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Key<R>>> {
         if keys.is_empty() {
             return Err(error);
         }
-        crate::warn(format_args!("Warning: {error:#}."));
+        tracing::warn!("{error:#}");
     }
     ensure!(!keys.is_empty(), "this fleet's {}.key is needed in {}", R::NAME, folder.display());
     Ok(keys)
@@ -137,7 +137,7 @@ fn read_key_file<R: Role>(path: &Path) -> Result<Key<R>> {
 
 pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Key<R>> {
     let found = read_keys(folder)?.into_iter().find(|key| key.public() == *wanted);
-    found.with_context(|| format!("{wanted:?} is needed in {}; those there are retired", folder.display()))
+    found.with_context(|| format!("{wanted:?} is needed in {}; those there are retired or unreadable", folder.display()))
 }
 
 pub fn read_station_key(folder: &Path) -> Result<Secret<role::Boat>> {

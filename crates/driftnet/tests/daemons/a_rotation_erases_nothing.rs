@@ -40,7 +40,7 @@ fn a_withdrawn_number_stays_used_and_its_rolled_back_bytes_are_asked_about() {
 
 #[test]
 fn even_if_the_release_came_after_the_export() {
-    let harbour = shore_alone();
+    let harbour = Harbour::running(&["auk"]);
     harbour.at_shore("export records --records-only");
     harbour.release(2);
     harbour.at_shore("rollback 2 --out rollback");
@@ -110,7 +110,7 @@ fn a_rollback_is_taken_though_a_label_has_changed_since() {
 
 #[test]
 fn a_stage_that_was_repeated_for_more_boats_is_voided_only_on_purpose() {
-    let harbour = shore_alone();
+    let harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
     for (boat, export) in [("auk", "records"), ("brant", "later")] {
         harbour.ok(&format!("label {boat} --add gpu --fleet fleet"));
@@ -129,8 +129,8 @@ fn the_stage_of_a_release_that_is_no_longer_recent_is_kept() {
     harbour.ok("new-fleet fleet --model model1 --history 16");
     harbour.ok("enrol --fleet fleet --out . auk --label ice");
     harbour.ok("new-shore --fleet fleet --out shore");
-    harbour.configure("shore", "");
-    harbour.start("shore");
+    ["shore", "auk"].iter().for_each(|station| harbour.configure(station, ""));
+    harbour.start_all();
     harbour.publish(2);
     harbour.at_shore("stage 2 --percent 100 --only ice");
     (3..=18).for_each(|version| harbour.publish(version));

@@ -20,7 +20,7 @@ const MOST_IN_ALL: usize = 7500;
 /// The lowest of a track's withdrawn numbers are noted. Only a thief uses more, and weekly releases take 20 years to pass them.
 const MOST_WITHDRAWN: usize = 1000;
 /// An epoch must leave at least one in this many of the version numbers that it began with.
-const NUMBERS_LEFT: u32 = 16;
+const NUMBERS_LEFT: u32 = 256;
 /// Each of shore's stages includes the earlier ones, so the widest would do.
 const STAGES_OF_A_RELEASE: usize = 16;
 
