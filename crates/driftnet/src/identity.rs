@@ -137,7 +137,9 @@ fn read_key_file<R: Role>(path: &Path) -> Result<Key<R>> {
 
 pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Key<R>> {
     let found = read_keys(folder)?.into_iter().find(|key| key.public() == *wanted);
-    found.with_context(|| format!("{wanted:?} is needed in {}; those there are retired or unreadable", folder.display()))
+    found.with_context(|| {
+        format!("{wanted:?} is needed in {}; those there are retired or unreadable", folder.display())
+    })
 }
 
 pub fn read_station_key(folder: &Path) -> Result<Secret<role::Boat>> {

@@ -106,7 +106,7 @@ impl<'a> PublishedFiles<'a> {
         let index = blake3::Hash::from(manifest.model.index.0).to_string();
         let release = format!("{}{}", heading(ledger), json!([manifest.epoch, manifest.version, index]));
         let lines = introduced.0.iter().map(|(_, hash)| format!("{index} {hash}")).chain([release]).collect();
-        // The release is out, even if the token has been revoked since.
+        // If the token has been revoked, the upload is refused for that.
         let _ = self.merge(lines, "If this version is rolled back, `publish` may not know its files");
     }
 }

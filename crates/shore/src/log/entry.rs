@@ -47,6 +47,9 @@ pub struct Basis {
     pub(crate) is_conditional: bool,
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) overtakes: BTreeSet<Position>,
+    /// With a release: a line for each large file that it brought in.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) introduced: Vec<String>,
     /// With a restore: the tokens that were made before it await the operator's word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) suspends_tokens: bool,

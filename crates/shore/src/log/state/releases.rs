@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     findings::{Alert, Finding, Verdict},
-    log::{AuditAction, Author, Basis, Entry},
+    log::{AuditAction, Author, Basis, Ending, Entry},
 };
 
 /// These bound the size of a snapshot.
 const MOST_RELEASES: usize = 64;
 const MOST_ROLLBACKS: usize = 16;
+const MOST_FILES: usize = 128;
 const MOST_AMENDMENTS: usize = 256;
 /// A verdict is large, and only the last few releases are still being judged.
 const MOST_VERDICTS: usize = 8;
@@ -31,6 +32,9 @@ pub(crate) struct Releases {
     amendments_from_here: BTreeSet<u32>,
     /// The latest rollback of each version, oldest first.
     pub rollbacks: Vec<PastRollback>,
+    /// A line for each large file that the latest releases brought in, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub introduced: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +46,9 @@ pub(crate) struct Facts {
     pub staged_here_before_amendment: f64,
     /// Set while the release is staged, and no rollback or withdrawal of it has been entered.
     pub exposure: Option<Exposure>,
+    /// How its latest rollout ended, unless by a rollback, of which the signed records tell.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Ending>,
     pub is_delivered: bool,
     pub is_rolled_back: bool,
     /// Set after a recall, while the operator has neither ordered its rollback nor moved on to a newer version.
@@ -82,9 +89,13 @@ impl Releases {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let version = entry.version;
         self.rollbacks.iter_mut().for_each(|rollback| rollback.follow(entry));
+        self.introduced.extend_from_slice(&entry.basis.introduced);
+        self.introduced.drain(..self.introduced.len().saturating_sub(MOST_FILES));
         match entry.action {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),
+            AuditAction::Began(_) | AuditAction::Ended(Ending::RolledBack) => self.end(version, None),
+            AuditAction::Ended(ending) => self.end(version, Some(ending)),
             AuditAction::Delivered { .. } => self.touch(version).is_delivered = true,
             AuditAction::Judged { .. } | AuditAction::PastVerdict(_) => self.judge(entry),
             AuditAction::RolledBack { by } => self.roll_back(entry, by),
@@ -170,6 +181,12 @@ impl Releases {
         }
         if is_from_here || facts.exposure.is_none() && !facts.is_rolled_back {
             facts.exposure = Some(Exposure::default());
+        }
+    }
+
+    fn end(&mut self, version: Version, ending: Option<Ending>) {
+        if let Some((_, facts)) = self.recent.iter_mut().find(|(other, _)| *other == version) {
+            facts.ending = ending;
         }
     }
 

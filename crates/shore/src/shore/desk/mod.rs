@@ -1,11 +1,12 @@
 //! Takes the operator's orders. Each waits in `queue`, and is checked in [`Shore::carry_out`] at every try, so the last check
 //! comes just before its signature. `tokens` has the orders about tokens, and `writing` puts each decision in the log.
 
+mod introduced;
 mod queue;
 mod tokens;
 mod writing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftnet_base::Time;
@@ -34,6 +35,8 @@ pub(crate) struct Desk {
     stage_sent: Option<Bytes>,
     /// How many entries in a row were made while the disk took no writes.
     unsaved: u32,
+    /// The files that publishers have listed at this shore.
+    listed: BTreeSet<String>,
 }
 
 impl Shore {
