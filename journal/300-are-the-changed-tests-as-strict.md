@@ -66,3 +66,7 @@ Each of the 68 tests in `verify/open-bugs` makes a demand. Three checks ask for 
   The test should save one, and look for it in `contents.summaries`.
 - **`every_history_is_safe`** no longer visits every state of the launcher. It plays neither of the new events `Recovered` and `Recalled`, nor a run that is long enough to take back a slot that was set aside.
 - **`verify/open-bugs/run`** succeeds whether a test fails or passes, and though a tenth of them cannot be set up. A test there whose bug has been fixed guards nothing.
+
+## Afterwards
+
+The three eased tests of withdrawals were restored as this check asked: they run the real `rotate --withdraw` again.

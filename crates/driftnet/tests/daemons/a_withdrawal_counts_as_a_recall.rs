@@ -30,10 +30,20 @@ fn withdraw_version_2(harbour: &Harbour) {
 }
 
 fn withdraw(harbour: &Harbour, version: u32, station: &str) {
+    import_a_rotation(harbour, station, |export| rotate_and_free(harbour, export, &[version]));
+}
+
+fn withdraw_for_good(harbour: &Harbour, version: u32) {
+    import_a_rotation(harbour, "auk", |export| {
+        harbour.ok(&format!("rotate --fleet fleet --records {export} release --withdraw {version}"));
+    });
+}
+
+fn import_a_rotation(harbour: &Harbour, station: &str, rotate: impl Fn(&str)) {
     let amendments = || harbour.status("shore")["amendments"].as_u64().unwrap();
     let before = amendments();
     harbour.at_shore(&format!("export records{before} --records-only"));
-    rotate_and_free(harbour, &format!("records{before}"), &[version]);
+    rotate(&format!("records{before}"));
     harbour.ok(&format!("import fleet/amendments --withdraw --config {station}/driftnet.toml"));
     harbour.wait_until("shore has the rotation", || amendments() == before + 1);
 }
@@ -74,7 +84,7 @@ fn publish_with(harbour: &Harbour, options: &str) {
 #[test]
 fn even_after_its_rollout_was_complete() {
     let harbour = with_version_2_rolled_out();
-    withdraw_version_2(&harbour);
+    withdraw_for_good(&harbour, 2);
     let code = harbour.run(&format!("rollout 2 wait {SHORE}")).status.code();
     assert_eq!(code, Some(3), "Z3: it was taken for a success");
 }
@@ -82,7 +92,7 @@ fn even_after_its_rollout_was_complete() {
 #[test]
 fn and_someone_is_told_if_another_station_brought_it() {
     let harbour = with_version_2_rolled_out();
-    withdraw_version_2(&harbour);
+    withdraw_for_good(&harbour, 2);
     // Notifications go out in order, so word of a later recall ends the wait.
     publish_with_the_new_key(&harbour, 3);
     harbour.at_shore("stage 3 --percent 100");
@@ -249,7 +259,7 @@ fn the_alert_for_a_number_far_ahead_ends_with_the_next_stage() {
     harbour.write_model(66);
     harbour.at_shore("publish model66 --version 66 --key fleet/release.key --yes");
     harbour.at_shore("stage 66 --percent 100");
-    withdraw(&harbour, 66, "auk");
+    withdraw_for_good(&harbour, 66);
     harbour.wait_until("it alerts", || alerts(&harbour).contains("recalled"));
     publish_with_the_new_key(&harbour, 2);
     harbour.at_shore("stage 2 --percent 100");

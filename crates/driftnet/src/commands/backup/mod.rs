@@ -148,6 +148,9 @@ impl Restore {
         if Config::load(&file).is_ok_and(|config| config.api.is_some()) {
             text += "\nIts tokens are suspended. Check `driftnet token list`, and then give `driftnet token confirm`.";
         }
+        if Config::load(&file).is_ok_and(|config| config.backhaul.is_some()) {
+            text += "\nIf other shores have kept the shared log, this one takes its orders and tokens from there instead.";
+        }
         let paused = paused.iter().find_map(|(track, version)| track.is_default().then_some(version));
         format.tell(json!({ "shore": self.out.to_string_lossy(), "paused": paused }), text)
     }
