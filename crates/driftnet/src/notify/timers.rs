@@ -14,3 +14,6 @@ pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(120);
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a boat has to report that it has reverted. A boat that is in contact reports at least every ten minutes.
 pub(super) const REVERT_REPORT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// How long one of several shores waits for the entry of a boat's stop, from which they all take the notification's ID.
+pub(super) const STOP_ENTRY_TIMEOUT: Duration = Duration::from_secs(15);

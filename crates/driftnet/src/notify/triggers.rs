@@ -53,15 +53,63 @@ struct Spell {
     boat: BoatId,
     name: String,
     occasion: Occasion,
+    /// Until when it waits for its entry in the shared log.
+    #[serde(skip)]
+    waits_until: Option<Instant>,
 }
 
-/// Tells a spell from the boat's others of its kind, by what every shore knows alike, whenever it looks.
+/// Tells a spell from the boat's others of its kind, as far as possible by what every shore knows alike.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Occasion {
     /// The newest version that had been rolled back.
     after: Option<Version>,
-    /// How many spells the boat has had since that rollback, before this one.
+    /// How many spells the boat has had with that rollback and that sign, before this one.
     earlier: u32,
+    /// A boat that has not reverted needs none, since the rollback is the event.
+    #[serde(default)]
+    sign: Option<Sign>,
+}
+
+/// What showed a spell, best first. A count alone would repeat at a shore that has missed or forgotten a spell.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Sign {
+    Entry { serial: u64, unix_s: u64 },
+    Report { boot: u16, serial: u32 },
+    Look { unix_s: u64 },
+}
+
+impl Sign {
+    /// The entry since which the log has listed the boat as having no fallback.
+    fn in_log(fleet: &FleetView, kind: Kind, boat: BoatId) -> Option<Self> {
+        let lists = fleet.audit.iter().rev().filter_map(|entry| match (&entry.action, kind) {
+            (AuditAction::WithoutFallback(boats), Kind::NoModel) => Some((entry, &boats.stopped)),
+            (AuditAction::WithoutFallback(boats), Kind::CouldNotRevert) => Some((entry, &boats.stop_failed)),
+            _ => None,
+        });
+        let (first, _) = lists.take_while(|(_, boats)| boats.contains(&boat)).last()?;
+        Some(Self::Entry { serial: first.serial, unix_s: first.unix_s })
+    }
+
+    fn at_this_shore(fleet: &FleetView, boat: &BoatView) -> Self {
+        let report = boat.report.as_ref().map(|it| Self::Report { boot: it.boot, serial: it.serial });
+        report.unwrap_or(Self::Look { unix_s: fleet.unix_s })
+    }
+}
+
+impl Occasion {
+    /// Makes a boat's next occasion, and notes it as the last.
+    fn next(
+        last: &mut BTreeMap<u16, Self>,
+        boat: BoatId,
+        after: Option<Version>,
+        sign: Option<Sign>,
+    ) -> Self {
+        let alike = last.get(&boat.0).filter(|it| (it.after, it.sign) == (after, sign));
+        let next = Self { after, earlier: alike.map_or(0, |it| it.earlier.wrapping_add(1)), sign };
+        last.insert(boat.0, next);
+        next
+    }
 }
 
 impl Triggers {
@@ -113,6 +161,7 @@ impl Triggers {
         self.seen = Some(names);
         self.awaits_shared_log &= fleet.shores.iter().any(|shore| shore.log_error.is_some());
         self.note_unreverted(&unreverted::all(fleet, releases), now);
+        self.note_entries_of_spells(fleet);
         self.note_spells(fleet, releases, now);
         found.extend(self.groups_due(fleet.track, now, unix_s));
         found
@@ -131,27 +180,43 @@ impl Triggers {
             let Some(kind) = self.trouble(boat, now).filter(|&kind| self.told.insert((kind, boat.id))) else {
                 continue;
             };
-            let last = self.last_spells.entry(kind).or_default();
-            let earlier = last
-                .get(&boat.id.0)
-                .filter(|it| it.after == after)
-                .map_or(0, |it| it.earlier.wrapping_add(1));
-            let occasion = Occasion { after, earlier };
-            last.insert(boat.id.0, occasion);
+            let entered = Sign::in_log(fleet, kind, boat.id);
+            let sign =
+                entered.or_else(|| (kind != Kind::Unreverted).then(|| Sign::at_this_shore(fleet, boat)));
+            let waits =
+                entered.is_none() && sign.is_some() && boat.no_fallback.is_some() && fleet.shores.len() > 1;
             self.waiting.entry(kind).or_default().insert(Spell {
                 boat: boat.id,
                 name: boat.name.clone(),
-                occasion,
+                occasion: Occasion::next(self.last_spells.entry(kind).or_default(), boat.id, after, sign),
+                waits_until: waits.then(|| now + timers::STOP_ENTRY_TIMEOUT),
             });
+        }
+    }
+
+    fn note_entries_of_spells(&mut self, fleet: &FleetView) {
+        for (&kind, spells) in &mut self.waiting {
+            let last = self.last_spells.entry(kind).or_default();
+            let settle =
+                |spell: Spell| match spell.waits_until.and_then(|_| Sign::in_log(fleet, kind, spell.boat)) {
+                    None => spell,
+                    sign => {
+                        let occasion = Occasion::next(last, spell.boat, spell.occasion.after, sign);
+                        Spell { occasion, waits_until: None, ..spell }
+                    }
+                };
+            *spells = std::mem::take(spells).into_iter().map(settle).collect();
         }
     }
 
     fn groups_due(&mut self, track: TrackName, now: Instant, unix_s: u64) -> Vec<Notification> {
         let is_due =
             |kind: &Kind| self.told_at.get(kind).is_none_or(|&at| now - at >= timers::BATCH_INTERVAL);
+        let is_ready = |spell: &Spell| spell.waits_until.is_none_or(|until| now >= until);
         let due: BTreeMap<_, _>;
-        (due, self.waiting) =
-            std::mem::take(&mut self.waiting).into_iter().partition(|(kind, _)| is_due(kind));
+        (due, self.waiting) = std::mem::take(&mut self.waiting)
+            .into_iter()
+            .partition(|(kind, spells)| is_due(kind) && spells.iter().any(is_ready));
         let tell = |(kind, spells): (Kind, BTreeSet<Spell>)| {
             self.told_at.insert(kind, now);
             let what = match kind {
@@ -240,7 +305,7 @@ mod tests {
     use std::time::Duration;
 
     use driftnet_release::{Report, State};
-    use driftnet_shore::{Doubt, Evidence, Finding, ShoreView, Verdict};
+    use driftnet_shore::{Doubt, Evidence, Finding, ShoreView, Verdict, WithoutFallback};
 
     use super::*;
 
@@ -398,6 +463,38 @@ mod tests {
         };
         assert_eq!(ids(0), ids(7));
         assert_ne!(ids(0)[0], ids(0)[1]);
+    }
+
+    fn stopped_in_report(serial: u32) -> FleetView {
+        let mut fleet = fleet(Vec::new(), &[STOPPED]);
+        fleet.boats[0].report.as_mut().unwrap().serial = serial;
+        fleet
+    }
+
+    #[test]
+    fn a_shore_that_knows_nothing_of_one_outage_gives_the_next_another_id() {
+        let id =
+            |serial| Triggers::since(0).look(&stopped_in_report(serial), &[], Instant::now(), 0).remove(0).id;
+        assert_ne!(id(10), id(500));
+    }
+
+    #[test]
+    fn shores_that_have_different_reports_of_a_stop_take_its_id_from_its_entry_if_that_comes_soon() {
+        let id = |serial, is_entered: bool| {
+            let (mut view, mut triggers, mut now) =
+                (stopped_in_report(serial), Triggers::since(0), Instant::now());
+            view.shores = vec![ShoreView::default(); 3];
+            assert_eq!(triggers.look(&view, &[], now, 0), []);
+            if is_entered {
+                let boats = WithoutFallback { stopped: vec![BoatId(1)], stop_failed: Vec::new() };
+                view.audit = fleet(vec![AuditAction::WithoutFallback(boats)], &[]).audit;
+            } else {
+                now += timers::STOP_ENTRY_TIMEOUT;
+            }
+            triggers.look(&view, &[], now, 0).remove(0).id
+        };
+        assert_eq!(id(10, true), id(12, true));
+        assert_ne!(id(10, false), id(500, false));
     }
 
     #[test]
