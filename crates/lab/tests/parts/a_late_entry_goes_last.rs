@@ -167,12 +167,60 @@ fn a_shore_that_is_first_on_an_emptied_log_revives_no_token() {
     coast.wait(6);
     assert_eq!([accepting(&coast, "leaked"), accepting(&coast, "kept")], [vec![], ALL.into()]);
 
-    // A shore that has nothing to add writes nothing, and counts all the same.
+    // A shore that has nothing to add counts all the same.
     ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
     coast.log = SharedLog::default();
     [EAST, WEST].into_iter().for_each(|shore| coast.start(shore, Reach::All));
     coast.wait(6);
     assert_eq!(accepting(&coast, "kept"), ALL);
+}
+
+#[test]
+fn a_restore_stands_beside_a_log_that_a_stale_shore_has_refilled() {
+    let mut coast = with_a_token();
+    coast.order(FIRST, Order::Begin(NEW, Plan::default()));
+    coast.wait(3);
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+    let notes = notes_of_restore(&coast.shores[FIRST].notes(), 0, 7).0;
+    coast.shores[FIRST].add_notes(notes);
+    coast.log = SharedLog::default();
+    for shore in [EAST, WEST, FIRST] {
+        coast.start(shore, Reach::All);
+        coast.wait(10);
+    }
+    assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+    assert_eq!(ALL.map(|shore| coast.view(shore).rollout.unwrap().paused), [true; 3]);
+}
+
+#[test]
+fn a_revocation_crosses_a_link_that_comes_back() {
+    for reach_of_others in [Reach::OnlyLinks, Reach::All] {
+        let mut coast = with_a_token();
+        [FIRST, WEST].into_iter().for_each(|shore| coast.set_reach(shore, reach_of_others));
+        coast.set_reach(EAST, Reach::Nothing);
+        coast.order(FIRST, revoke("ci"));
+        coast.wait(60);
+        assert_eq!(accepting(&coast, "leaked"), [EAST]);
+        coast.set_reach(EAST, Reach::OnlyLinks);
+        coast.wait(2);
+        assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+        ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::All));
+        coast.wait(30);
+        assert!(coast.view(EAST).audit == coast.view(FIRST).audit);
+    }
+}
+
+#[test]
+fn a_shore_that_restarts_alone_knows_that_the_others_have_joined_the_log() {
+    let mut coast = with_a_token();
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+    coast.log = SharedLog::default();
+    ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    coast.wait(10);
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+    coast.start(FIRST, Reach::All);
+    coast.wait(5);
+    assert!(accepting(&coast, "leaked").contains(&FIRST));
 }
 
 /// A known limit: nothing ever leaves the shared log.

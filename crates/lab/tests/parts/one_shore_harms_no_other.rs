@@ -57,6 +57,33 @@ fn no_shores_clock_ends_a_hold_even_once_that_shore_leads_and_stages() {
 }
 
 #[test]
+fn a_clock_that_was_mended_ends_no_later_hold() {
+    for has_earlier_hold in [false, true] {
+        let mut coast = ThreeShores::new();
+        if has_earlier_hold {
+            coast.order(FIRST, hold(600));
+        }
+        for shore in ALL {
+            coast.shores[shore].clock_lead_s = 7200;
+            coast.start(shore, Reach::All);
+            coast.wait(15);
+        }
+        // A shore that has not read of the hold can only go by its wall clock.
+        coast.set_reach(EAST, if has_earlier_hold { Reach::All } else { Reach::Off });
+        coast.order(FIRST, hold(3600));
+        coast.wait(3);
+        ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+        for shore in [EAST, WEST, FIRST] {
+            coast.start(shore, Reach::All);
+            coast.wait(15);
+        }
+        for shore in ALL {
+            assert!((3500..3600).contains(&coast.view(shore).boats[0].hold.unwrap().left_s));
+        }
+    }
+}
+
+#[test]
 fn a_new_shore_signs_no_list_until_it_has_joined() {
     let mut coast = ThreeShores::new();
     let last = coast.shores[EAST].missing_list.clone();

@@ -39,7 +39,7 @@ pub(crate) enum Body {
         bytes: Bytes,
     },
     Archive(ArchiveMessage),
-    /// The note of a token's revocation, which has just taken effect at the sender.
+    /// The note of a token's revocation, which has taken effect at the sender.
     Revoked(Bytes),
     Clock(ClockReading),
 }
@@ -51,6 +51,8 @@ pub(crate) struct ClockReading {
     pub origin: u32,
     pub age_s: u32,
     pub seconds: u32,
+    /// What the sender's wall clock reads.
+    pub wall_seconds: u32,
 }
 
 /// How shores copy the audit log's archived volumes to each other.

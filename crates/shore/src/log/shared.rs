@@ -79,14 +79,22 @@ pub(crate) struct Page {
     /// How many of the items come no later than the first batch that is complete.
     pub filling: usize,
     pub writers: BTreeSet<BoatId>,
+    /// The writers of the first batch that is complete, and of those after it.
+    later_writers: BTreeSet<BoatId>,
     is_complete: bool,
 }
 
 impl Page {
     /// Fails rather than pass over a batch, which might hold a pause.
     pub fn decode(reply: LogReply) -> Result<Self, String> {
-        let mut page =
-            Self { items: Vec::new(), filling: 0, writers: BTreeSet::new(), is_complete: false, reply };
+        let mut page = Self {
+            items: Vec::new(),
+            filling: 0,
+            writers: BTreeSet::new(),
+            later_writers: BTreeSet::new(),
+            is_complete: false,
+            reply,
+        };
         for batch in &page.reply.batches {
             let Ok(Batch::First { writer, items, is_complete }) = postcard::from_bytes(batch) else {
                 return Err("a later release of Driftnet has written to the log; upgrade this shore".into());
@@ -95,6 +103,7 @@ impl Page {
             page.writers.insert(writer);
             page.items.extend(items);
             page.is_complete |= is_complete;
+            page.later_writers.extend(page.is_complete.then_some(writer));
         }
         Ok(page)
     }
@@ -106,6 +115,8 @@ pub(crate) struct SharedLog {
     /// The hash of each note and record up to `head`.
     contents: BTreeSet<Hash>,
     pub is_complete: bool,
+    /// The shores that have completed this log, or written to it since.
+    pub joined: BTreeSet<BoatId>,
     pub leader: Option<BoatId>,
     /// This shore has everything that was committed before this time.
     pub current_as_of: Option<Time>,
@@ -173,10 +184,12 @@ impl SharedLog {
 
     /// Call once the page's items have taken effect. Returns whether the draft was among them. If another batch has taken
     /// its place, the draft is dropped, and its writer must decide again.
-    pub fn handle_page(&mut self, Page { reply, items, is_complete, .. }: Page) -> bool {
+    pub fn handle_page(&mut self, page: Page) -> bool {
+        let Page { reply, items, writers, later_writers, is_complete, .. } = page;
         let sent_at = self.sent_at.take();
         self.failure = None;
         self.leader = reply.leader;
+        self.joined.extend(if self.is_complete { writers } else { later_writers });
         self.is_complete |= is_complete;
         self.contents.extend(items.iter().flat_map(Item::parts).map(|bytes| Hash::of(bytes)));
         self.head = reply.batches.iter().fold(self.head, |head, batch| head.after(batch));

@@ -54,7 +54,7 @@ pub(crate) struct Cluster {
     vouching: vouching::Vouching,
     charge: charge::Charge,
     company: company::Company,
-    pedigree: clocks::Pedigree,
+    clocks: clocks::Clocks,
     /// The longest log that a connected shore has told of.
     longest_heard: u64,
     /// Whether this shore asks for the lead.
@@ -104,7 +104,12 @@ impl Shore {
                     (&Input::Disconnected(peer), Some(cluster)) => cluster.company.note_dropped(now, peer),
                     _ => {}
                 }
-                self.backhaul.handle(now, &mut self.node, input)
+                let meets_a_shore = matches!(input, Input::Connected(peer) if peer.is_shore());
+                let needs_review = self.backhaul.handle(now, &mut self.node, input);
+                if meets_a_shore && self.cluster.is_some() {
+                    self.repeat_revocations();
+                }
+                needs_review
             }
         };
         self.listen();
@@ -134,9 +139,7 @@ impl Shore {
             {
                 cluster.log.read_now();
             }
-            if self.backhaul.is_hello_due(self.now) {
-                self.tell_clock();
-            }
+            self.review_clock();
             self.found_log_again_if_lost();
             self.review_vouching();
             self.review_charge();

@@ -49,9 +49,20 @@ impl Shore {
     }
 
     /// A shore that was restored, or lost its data folder, has lost nothing if the others have kept the log. Its restore
-    /// then must not pause their rollouts or suspend their tokens.
+    /// then must not pause their rollouts or suspend their tokens. But a log that was filled from some shore's disk, and that
+    /// this shore never joined, may be as old as the backup.
     fn retract_restore(&mut self) {
         let Some(cluster) = &self.cluster else { return };
+        let holds_all_orders = !cluster.vouching.was_filled_with_orders
+            && self
+                .log
+                .split()
+                .0
+                .iter()
+                .all(|it| !it.grants_something() || cluster.log.contains(&it.basis.note));
+        if !cluster.log.joined.contains(&self.node.id()) && !holds_all_orders {
+            return;
+        }
         self.volumes.discard(self.log.retract_restores(|note| cluster.log.contains(note)));
         self.state.follow(&self.log, &mut self.revision);
     }
@@ -161,7 +172,8 @@ impl Shore {
             size += item.parts().map(|part| part.len()).sum::<usize>();
             items.push(item);
         }
-        let is_shared = items.is_empty() && log.is_complete;
+        // A shore with nothing to add writes one empty batch, so that the log itself says who has joined it.
+        let is_shared = items.is_empty() && log.joined.contains(&self.node.id());
         if is_shared {
             cluster.shared_up_to = mark;
         } else {

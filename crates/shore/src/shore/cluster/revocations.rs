@@ -1,4 +1,4 @@
-//! Each shore tells the others of every revocation that takes effect there.
+//! Each shore tells the others of every revocation that takes effect there, and again whenever a link comes up.
 //!
 //! That brings the revocation to a shore which has lost etcd but not its links. It is also each shore's own word that it
 //! has heard, which is all that `token revoke` goes by.
@@ -63,13 +63,24 @@ impl Shore {
         }
     }
 
+    pub(super) fn repeat_revocations(&mut self) {
+        for entry in
+            self.log.entries().iter().filter(|it| matches!(it.action, AuditAction::TokenRevoked { .. }))
+        {
+            self.backhaul.tell_shores(&Body::Revoked(entry.basis.note.clone()));
+        }
+    }
+
     pub(super) fn handle_revoked(&mut self, from: BoatId, note: Bytes) {
         let entry = Entry::from_note(&note);
         for ordered in self.cluster().revocations.0.values_mut().filter(|it| Some(it.id) == entry.id()) {
             ordered.heard_by.insert(from);
         }
         let is_known = self.log.entries().iter().any(|it| it.action == entry.action && it.id() == entry.id());
-        if entry.is_ahead() && matches!(entry.action, AuditAction::TokenRevoked { .. }) && !is_known {
+        // One that is archived here must not be placed again, where it would take a newer token of its name.
+        let is_news =
+            self.state.tokens.has_missed(&entry) || entry.is_ahead() && self.log.lacks(&note, |_| false);
+        if is_news && matches!(entry.action, AuditAction::TokenRevoked { .. }) && !is_known {
             self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
             self.node.review_now(self.now);
             self.listen();

@@ -18,7 +18,9 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Vouching {
     was_filled_with_tokens: bool,
-    /// The shores that have written to the log, or have had time to.
+    /// Whether the log got any token or rollout from some shore's disk.
+    pub was_filled_with_orders: bool,
+    /// The shores that have written to the log, or have had time to. One on 0.2.0 writes only if it has news.
     merged: BTreeSet<BoatId>,
     /// The shores that have read as far as this one, and since when.
     in_step: (BTreeSet<BoatId>, Time),
@@ -31,6 +33,7 @@ impl Cluster {
         self.vouching.merged.extend(&page.writers);
         let filling = if self.log.is_complete { &[] } else { &page.items[..page.filling] };
         for entry in filling.iter().flat_map(|item| &item.note).map(Entry::from_note) {
+            self.vouching.was_filled_with_orders |= entry.grants_something();
             let brings_tokens = entry.basis.snapshot.is_some_and(|it| !it.tokens.valid.is_empty())
                 || matches!(
                     entry.action,
