@@ -19,3 +19,5 @@ from the boat's report, and with no report from the time. A repeated page is bet
 **Cost.** One of several shores waits up to 15 seconds for the entry before it notifies.
 
 **What is left.** The id of `unreverted` still comes from the boats' names, the rolled-back version and a count.
+No id names the fleet. Two fleets that we started together, with a boat of the same name stopping at the same moment,
+gave that stop one id.
