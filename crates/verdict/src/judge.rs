@@ -12,6 +12,7 @@ use crate::{
     healthy::{Checkup, is_nearly_all},
     lots::Tosses,
     neighbours::Neighbours,
+    plain::Falls,
     rebase::rebased,
     shortfall::shortfalls,
     standing::Standings,
@@ -64,13 +65,16 @@ fn judge_like_with_like(case: &Case) -> Finding {
         // The rule sees no fall for as long as the other boats' reports are older than it, so those are needed.
         charge.suspects.extend(&standings.others);
     }
-    if let Some(evidence) = charge.recall {
+    let second_opinion = charge.doubt.as_ref().and_then(|(doubt, _)| judge.second_opinion(doubt));
+    let proven = second_opinion.as_ref().filter(|it| it.is_proven).map(|it| it.evidence.clone());
+    if let Some(evidence) = charge.recall.or(proven) {
         return Finding::bare(Verdict::Recall(evidence), tally);
     }
 
     let health = checkup.result();
     let is_well = health.is_ok();
     let verdict = judge.verdict(judge.clear(health), charge.doubt, &charge.suspects);
+    charge.suspects.extend(second_opinion.into_iter().flat_map(|it| it.needed));
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = judge.alert(&verdict);
     Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally, is_well, shortfalls }
@@ -145,6 +149,14 @@ impl<'a> Judge<'a, '_> {
                 }
             }
         }
+    }
+
+    /// The plain rule's word on a doubt that the lots still have after an extra draw, while hardly any other boat is down.
+    /// Its fallen boats keep such a stage from passing, so no next stage will give more tosses.
+    fn second_opinion(&self, doubt: &Evidence) -> Option<Falls<'a>> {
+        let is_open = matches!(doubt.rule, Rule::Lots { .. }) && self.scene.plan.lots.is_extra;
+        let is_calm = self.tally.others_fallen.len() < FEWEST_ACCUSING;
+        (is_open && is_calm).then(|| self.standings.falls_among(&doubt.boats))?
     }
 
     /// Whether more boats could settle a doubt that the reports on their way will not. More would be harmed in vain.

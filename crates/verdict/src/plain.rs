@@ -7,11 +7,13 @@
 
 use std::ops::Range;
 
+use driftnet_base::BoatId;
+
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, MOST_OTHERS, OTHERS_MAY_FALL, SICK_PART,
-        SLOTS, STEADY_GAIN, STEADY_SHARE, WITNESSES,
+        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LIARS_SHARE, MOST_OTHERS, MOST_WANTED,
+        OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN, STEADY_SHARE, WITNESSES,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -59,6 +61,30 @@ impl<'a> Standings<'a> {
     /// Applies the rule to the falls. `None` if they are too few, or if the other boats fell too.
     pub fn falls(&self) -> Option<Falls<'a>> {
         self.sides().iter().filter_map(|sides| self.compare(sides)).max_by_key(|falls| falls.is_proven)
+    }
+
+    /// Applies the rule to the boats that the lots accuse, against the rest of the fleet. Each good toss speaks for a
+    /// release, so lots are slow to convict one that harms few boats. `None` unless more have clearly fallen than may be
+    /// captured in the whole fleet.
+    pub fn falls_among(&self, accused: &[BoatId]) -> Option<Falls<'a>> {
+        let is_clear = |fall: Fall| fall.at_s > 0 && !fall.is_slight && fall.subject.fault().is_none();
+        let fallen: Vec<_> = self
+            .staged
+            .iter()
+            .filter(|it| accused.contains(&it.boat.id) && it.fall.is_some_and(is_clear))
+            .collect();
+        if fallen.len() as f64 <= (LIARS_SHARE * self.scene.case.boats.len() as f64).ceil() {
+            return None;
+        }
+        let others = self.others.iter().copied().filter(|boat| self.scene.unheard_s(boat) < AWAY_AFTER_S);
+        let others = others.step_by(self.others.len().div_ceil(MOST_WANTED / 2).max(1)).collect();
+        self.compare(&Sides {
+            fallen,
+            exposed: self.staged.len(),
+            enough: usize::MAX,
+            others,
+            is_makeshift: false,
+        })
     }
 
     fn compare(&self, sides: &Sides<'a, '_>) -> Option<Falls<'a>> {
