@@ -4,7 +4,7 @@ import time
 
 from harness.commands import add_label, must, publish, run, stage_for_all, try_publish
 from harness.daemons import start, stop
-from harness.detectors import ADJUSTABLE, loaded
+from harness.detectors import adjustable, loaded
 from harness.fleets import fleet
 from harness.mesh import line, mesh_fleet
 from harness.models import model, noise
@@ -99,7 +99,7 @@ def test_an_export_lacks_the_deltas_that_an_island_needs():
 
     In the control it missed 12."""
     last = 13 if CONTROL else 14
-    fleet("auk", "brant", aboard=ADJUSTABLE, started=False)
+    fleet("auk", "brant", aboard=adjustable(), started=False)
     start("shore", "brant")
     for version in range(2, last + 1):
         head = b"".join(noise(part, 1000) for part in range(version))

@@ -1,8 +1,10 @@
 """Shore takes a release that it should refuse, or says that it took one that it dropped."""
 
+import io
 import shutil
 import threading
 import time
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.api import API, PORT, call, client, confirm_tokens, new_token, relay
@@ -131,3 +133,27 @@ def test_a_second_rollback_in_one_upload_gets_204_and_is_dropped():
     codes = {call(token, "POST", "/v1/releases", body)[0] for body in bodies}
     done = [version for version in (2, 3) if is_rolled_back(version)]
     demand(codes != {204} or done == [2, 3], f"HTTP {codes}, and the rolled-back versions are {done}")
+
+
+def test_publish_signs_a_key_in_some_zip_files():
+    """A model must be refused if it holds the release key in a zip with LZMA members, or behind a `#!` line.
+
+    The control has a plain deflated zip."""
+
+    def zipped_key(method):
+        with zipfile.ZipFile(out := io.BytesIO(), "w", method) as archive:
+            archive.write(FLEET / "release.key", "release.key")
+        return out.getvalue()
+
+    def is_signed(name, content):
+        done = try_publish(model(name, **{name: content}), "--yes")
+        assert done.code == 0 or name in done.text, f"`publish` gave {done}"
+        return done.code == 0
+
+    fleet("auk")
+    publish(model("v2"))
+    deflated = zipped_key(zipfile.ZIP_DEFLATED)
+    unusual = {"lzma.zip": zipped_key(zipfile.ZIP_LZMA), "app.pyz": b"#!/usr/bin/env python3\n" + deflated}
+    files = {"plain.zip": deflated} if CONTROL else unusual
+    signed = [name for name, content in files.items() if is_signed(name, content)]
+    demand(not signed, f"signed with the key inside: {signed}")

@@ -30,14 +30,17 @@ health = 'while read line; do last=$line; done < loads && [ $last != stopped ] &
 health_every = '2s'
 """
 
-# Scores 0.95, unless `set_score` says otherwise.
-ADJUSTABLE = f"""{_NOTING}
-health = 'read score 2>/dev/null < score-$DRIFTNET_VERSION || score=0.95; echo $score'
-health_every = '1s'
+
+def adjustable(usual: str = "0.95", every: str = "1s") -> str:
+    """Its `health` prints the usual line, unless `set_score` says otherwise."""
+    return f"""{_NOTING}
+health = 'read line 2>/dev/null < score-$DRIFTNET_VERSION || line="{usual}"; echo $line'
+health_every = '{every}'
 """
 
 
-def set_score(boats: list[str], versions: list[int], score: float) -> None:
+def set_score(boats: list[str], versions: list[int], score: float | str) -> None:
+    """The score may be a whole line of metrics."""
     for boat in boats:
         for version in versions:
             (TOP / boat / "next-score").write_text(f"{score}\n")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.commands import must, office
 from harness.daemons import kill, start
-from harness.detectors import ADJUSTABLE, COMPLETE
+from harness.detectors import COMPLETE, adjustable
 from harness.models import model, tuned
 from harness.network import ports
 from harness.outcome import until
@@ -61,14 +61,14 @@ def ring_model(version: int) -> Path:
     return tuned(f"v{version}", 50_000, 500)
 
 
-def ring_fleet(count: int) -> list[str]:
+def ring_fleet(count: int, usual: str = "0.95", every: str = "1s") -> list[str]:
     """Each boat hears shore and six others, and has an adjustable score. Returns the boats' names."""
     boats = [f"boat{number:02}" for number in range(count)]
     make_stations(boats, ring_model(1))
     configure("shore", boats, NOTIFY, "2Mbps")
     for place, boat in enumerate(boats):
         near = {"shore", *(boats[(place + step) % count] for step in range(-3, 4))}
-        configure(boat, sorted(near), ADJUSTABLE, "2Mbps")
+        configure(boat, sorted(near), adjustable(usual, every), "2Mbps")
     start("shore", *boats)
     assert until(all_have_scores, 120), "some boat reports no score"
     return boats

@@ -1,0 +1,15 @@
+# A good release that begins to print a score does not pass
+
+**Found by** an independent check of releases that follow one another, on real daemons.
+
+**How it showed.** `health` printed only a latency, which `--metric` watched. Version 2 printed a score as well. Its
+stage did not pass, and extra draws took it to 87.5%. This is a regression: release 0.2.0 completes the rollout.
+
+**Cause.** The score is an optional part of such a plan ([fix 5.9](5.9-the-score-is-not-watched.md)), and a missing
+baseline holds a stage ([fix 5.1](5.1-a-boat-boots-into-a-release.md)). `does_without` (`verdict`, `measurements.rs`)
+lets off only a boat that has never given a score, so `flaw` (`healthy.rs`) finds a score with no baseline.
+
+**State.** Open, with no attempt yet. A boat could do without an optional metric if it has a baseline for the stage that
+lacks only that metric. A boat with no baseline at all must still hold the stage.
+
+**Test.** `a_release_that_adds_a_score_never_passes`, in `verify/open-bugs/test_metrics.py`, is expected to fail.
