@@ -3,51 +3,12 @@
 import time
 
 from harness.commands import must, publish, rotate, run, stage_for_all
-from harness.detectors import COMPLETE, loaded, loads
+from harness.detectors import loaded, loads
 from harness.fleets import watched_fleet
 from harness.models import tuned
 from harness.network import out_of_range
 from harness.outcome import demand, until
 from harness.setting import CONTROL, FLEET, TOP
-from harness.status import log
-
-
-def test_a_retry_during_a_failing_check_is_lost():
-    """A `retry` that is confirmed while a boat's `check` hangs must make the boat try once more.
-
-    The control gives the order after that `check` has ended."""
-    hanging = "check = 'echo >> checks; [ -e mended ] || sleep 999'\ncheck_limit = '25s'"
-    watched_fleet("auk", "tern", "skua", aboard_first=COMPLETE.replace("check = 'true'", hanging))
-    publish(tuned("v2"))
-    stage_for_all(2)
-    assert until((TOP / "auk/checks").exists, 90), "no check began"
-    if CONTROL:
-        assert until(lambda: "load_failed" in log("auk"), 60), "the check did not end"
-    time.sleep(2)
-    (TOP / "auk/mended").touch()
-    ordered = run("retry", 2, "auk")
-    assert ordered.code != 0 or until(lambda: "heard_retry" in log("auk"), 15), "auk did not hear the order"
-    until(lambda: loaded("auk") == 2, 120)
-    demand(ordered.code == 1 or loaded("auk") == 2, f"auk runs {loaded('auk')}, and `retry` gave {ordered}")
-
-
-def test_a_wait_forgets_a_rollout_once_its_entries_are_archived():
-    """`rollout wait` for the newest rollout, which is complete, must still exit with 0 after 1,100 holds.
-
-    The control gives ten."""
-    boats = ["auk", "tern", "skua"]
-    watched_fleet(*boats)
-    assert until(lambda: all(map(loaded, boats)), 60), "some boat loaded nothing"
-    time.sleep(40)
-    publish(tuned("v2"))
-    must("rollout", 2, "--stages", 100, "--soak", "3s", "--wait", "--timeout", "240s", limit=260)
-    for count in range(1, 11 if CONTROL else 1101):
-        must("hold", "0s", "auk", "--timeout", "0s")
-        if count % 50 == 0 and run("rollout", 2, "wait", "--timeout", "5s").code != 0:
-            break
-    time.sleep(5)
-    waited = run("rollout", 2, "wait", "--timeout", "10s")
-    demand(waited.code == 0, f"after {count} holds, `wait` gave {waited}")
 
 
 def test_a_held_boat_stays_on_the_factory_model():

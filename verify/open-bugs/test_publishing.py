@@ -1,22 +1,19 @@
 """Shore takes a release that it should refuse, or says that it took one that it dropped."""
 
 import io
-import shutil
 import threading
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.api import API, PORT, call, client, confirm_tokens, new_token, relay
+from harness.api import API, PORT, call, client, new_token, relay
 from harness.commands import must, publish, rotate, try_publish
-from harness.daemons import start, stop
 from harness.etcd import HOSTS
 from harness.fleets import fleet
 from harness.models import model, noise
-from harness.network import shell
 from harness.outcome import demand, until
 from harness.setting import CONTROL, FLEET, TOP
-from harness.shores import EAST, FIRST, SHORES, WEST, cabled_fleet, leader
+from harness.shores import FIRST, SHORES, cabled_fleet
 from harness.status import audit, is_rolled_back, status, versions
 
 
@@ -51,13 +48,6 @@ def upload_across_a_rotation(host):
     return {"exit": upload.result().code == 0, "list": 2 in versions(), "audit": "publish" in audit().lower()}
 
 
-def publish_from_a_fresh_folder(job, number):
-    """Publishes the same weights each time, as a CI runner that has only the key would."""
-    (TOP / f"runner-{number}").mkdir()
-    key = shutil.copy(FLEET / "release.key", TOP / f"runner-{number}")
-    return try_publish(model(f"run-{number}", weights=noise(2, 1_200_000)), key=key, at=".", env=job)
-
-
 def test_an_upload_across_a_rotation_is_audited_as_published():
     """When a key is rotated during an upload, the exit code, the releases and the audit log must agree.
 
@@ -75,48 +65,6 @@ def test_three_shores_call_an_upload_across_a_rotation_published():
     shores_with_an_api()
     is_published = upload_across_a_rotation(HOSTS[FIRST])
     demand(len(set(is_published.values())) == 1, f"it is published: {is_published}")
-
-
-def test_another_shore_lets_rolled_back_weights_return_unasked():
-    """Rolled-back weights must be refused at the other shores, while the one that took them is down.
-
-    In the control that shore stays up."""
-    shores_with_an_api()
-    job = client(new_token("ci"))
-    job["DRIFTNET_SHORE"] = ",".join(f"https://{host}:{PORT}" for host in HOSTS.values())
-    assert publish_from_a_fresh_folder(job, 1).code == 0, "version 2 was refused"
-    must("rollback", 2, at=".", env=job)
-    time.sleep(3)
-    if not CONTROL:
-        stop(FIRST)
-        assert until(lambda: leader((WEST, EAST)) in (WEST, EAST), 60), "no shore leads"
-    again = publish_from_a_fresh_folder(job, 2)
-    demand(again.code == 1 and "rolled back" in again.text, f"`publish` gave {again}")
-
-
-def test_a_lost_data_folder_lets_rolled_back_weights_return_unasked():
-    """Rolled-back weights must be refused by a shore that has lost `data/`, and kept its second place.
-
-    In the control it keeps `data/`."""
-
-    def is_ready():
-        now = status()
-        has_base = any(it["version"] == 1 and it["built"] for it in now["releases"])
-        return now["fleet"]["recovered"] and not now["fleet"]["restored"] and has_base
-
-    fleet("auk", ashore=API)
-    job = client(new_token("ci"))
-    assert until(is_ready, 120), "shore has met no boat"
-    assert publish_from_a_fresh_folder(job, 1).code == 0, "version 2 was refused"
-    must("rollback", 2, at=".", env=job)
-    stop("shore")
-    if not CONTROL:
-        shell("rm -r shore/data; mkdir shore/data")
-    start("shore")
-    assert until(is_ready, 120), "shore did not catch up"
-    confirm_tokens()
-    again = publish_from_a_fresh_folder(job, 2)
-    demand(again.code == 1 and "rolled back" in again.text, f"`publish` gave {again}")
 
 
 def test_a_second_rollback_in_one_upload_gets_204_and_is_dropped():

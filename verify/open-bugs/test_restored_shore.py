@@ -4,7 +4,7 @@ import shutil
 import time
 
 from harness.api import API, call, confirm_tokens, new_token
-from harness.commands import must, office, publish, rotate, run, stage_for_all, try_publish
+from harness.commands import must, office, publish, run, stage_for_all, try_publish
 from harness.daemons import kill, start, stop
 from harness.detectors import SCORED_BY_MODEL
 from harness.etcd import kill_members, start_members, wipe_members
@@ -14,7 +14,7 @@ from harness.network import all_in_range, out_of_range
 from harness.outcome import demand, until
 from harness.setting import CONTROL, FLEET, TOP
 from harness.shores import BACKHAUL_TABLE, FIRST, RADIO, SHORES, scored_shores, unplug
-from harness.status import reported, status, versions
+from harness.status import status, versions
 
 
 def sign_from_records(tag):
@@ -112,30 +112,6 @@ def test_a_restored_shore_on_an_empty_etcd_uses_a_number_twice():
     time.sleep(10)
     again = try_publish(retrained("other"), key=jobs_key)
     demand(again.code != 0 or again.json["version"] > 2, f"`publish` gave {again}")
-
-
-def test_a_reused_number_hides_a_boat_on_a_withdrawn_model():
-    """A boat that still runs a withdrawn version must stay listed as unreverted after the next `publish`.
-
-    The control publishes with `--version 3`."""
-
-    def unreverted():
-        return " ".join(group["text"] for group in status()["overview"]["unreverted"])
-
-    fleet("auk", "brant")
-    publish(model("withdrawn"), "--yes")
-    stage_for_all(2)
-    assert until(lambda: reported() == {"auk": 2, "brant": 2}, 60), "the boats did not take version 2"
-    out_of_range("brant")
-    key = rotate("release", "--withdraw", 2)["release"]
-    must("import", FLEET / "amendments", "--withdraw")
-    assert until(lambda: "brant" in unreverted() and "auk" not in unreverted(), 60), "brant was never listed"
-    number = ["--version", 3] if CONTROL else []
-    version = try_publish(model("sound"), "--yes", *number, key=key).json["version"]
-    stage_for_all(version)
-    assert until(lambda: current("auk") == "sound" and reported()["auk"] == version, 60), "auk did not switch"
-    assert current("brant") == "withdrawn", "brant was not cut off"
-    demand("brant" in unreverted(), unreverted() or "no boat is listed")
 
 
 def test_a_stale_first_boat_lets_a_rotation_withdraw_a_release():

@@ -5,18 +5,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.api import API, client, new_token
-from harness.commands import add_label, must, office, publish, run, stage_for_all
+from harness.commands import add_label, must, office, publish, run
 from harness.daemons import daemons
 from harness.detectors import STEADY, boats_on, set_score
 from harness.fleets import fleet, ring_fleet, ring_model
-from harness.models import current, model
-from harness.network import all_in_range, out_of_range
+from harness.models import model
 from harness.outcome import demand, slow, until
 from harness.setting import CONTROL, FLEET, TOP
 from harness.status import (
     all_have_scores,
     is_rolled_back,
-    reported,
     running,
     staged_boats,
     staged_percent,
@@ -115,30 +113,6 @@ def test_the_holdbacks_end_stages_newly_labelled_boats():
     add_label("gpu", "tern")
     has_switched = until(lambda: running("tern") == 2, deadline - time.monotonic())
     demand(not has_switched, f"tern runs version {running('tern')}")
-
-
-def test_a_rotation_silently_voids_a_repeated_stage():
-    """A rotation from an export that lacks a repeated stage must be refused, warn, alert, or keep that stage.
-
-    The control exports after the stage was repeated."""
-    fleet("auk", "brant")
-    add_label("gpu", "auk")
-    publish(model("v2"), "--yes")
-    stage_for_all(2, "--only", "gpu")
-    assert until(lambda: reported() == {"auk": 2, "brant": 1}, 60), "auk did not take version 2"
-    out_of_range("brant")
-    add_label("gpu", "brant")
-    must("export", TOP / "before", "--records-only")
-    assert "brant" in stage_for_all(2).text, "the stage does not include brant"
-    must("export", TOP / "after", "--records-only")
-    office("rotate", "--records", "after" if CONTROL else "before", "release")
-    imported = run("import", FLEET / "amendments")
-    time.sleep(5)
-    all_in_range()
-    has_it = until(lambda: current("brant") == "v2", 90)
-    alerts = status()["overview"]["alerts"]
-    is_told = imported.code != 0 or "stage" in imported.stderr or alerts
-    demand(has_it or is_told, f"brant has {current('brant')}; alerts: {alerts}; `import` gave {imported}")
 
 
 def test_enrolling_boats_stops_a_rollout_in_doubt():

@@ -56,10 +56,9 @@ def _lay_cables() -> None:
             shell(f"ip address add {prefix}.{place + 1}/24 dev {net}; ip link set dev {net} up", at=name)
 
 
-def make_shore(name: str, is_alone: bool = False) -> None:
+def make_shore(name: str) -> None:
     office("new-shore", *([] if name == FIRST else ["--name", name]), "--out", name)
-    if not is_alone:
-        office("certify", name, "--host", HOSTS[name], "--out", f"{name}/identity")
+    office("certify", name, "--host", HOSTS[name], "--out", f"{name}/identity")
 
 
 def remake_shore(name: str) -> None:
@@ -86,33 +85,30 @@ def cabled_fleet(
     aboard: str,
     ashore: str = NOTIFY,
     rate: str = "20Mbps",
-    is_alone: bool = False,
     gateway: str | None = None,
 ) -> None:
-    """Returns once a shore leads. With `is_alone` only the first shore is made, and it has no etcd."""
-    shores = SHORES[:1] if is_alone else SHORES
+    """Returns once a shore leads."""
     _lay_cables()
     must("new-fleet", FLEET, "--model", retrained("v1"), at=".")
     office("enrol", "--out", TOP, *boats)
     radios.update({name: f"{_NETS[RADIO]}.254:{port}" for port, name in enumerate(boats, 22001)})
     tables = dict.fromkeys(boats, aboard)
-    for name in shores:
-        make_shore(name, is_alone)
-        tables[name] = ashore + ("" if is_alone else BACKHAUL_TABLE)
+    for name in SHORES:
+        make_shore(name)
+        tables[name] = ashore + BACKHAUL_TABLE
     if gateway:
         office("certify", gateway, "--out", f"{gateway}/identity")
         tables[gateway] += _GATEWAY_TABLE
     for name, text in tables.items():
         config(name).write_text(radio_table(radios[name], radios.values(), rate) + text)
-    if not is_alone:
-        start_members(*shores)
-    start(*shores, *boats)
-    assert is_alone or until(leader, 60), "no shore leads"
+    start_members(*SHORES)
+    start(*SHORES, *boats)
+    assert until(leader, 60), "no shore leads"
 
 
-def scored_shores(*boats: str, is_alone: bool = False) -> None:
+def scored_shores(*boats: str) -> None:
     """A fleet whose boats give the score of their model, and have all reported it."""
-    cabled_fleet(*boats, aboard=SCORED_BY_MODEL, is_alone=is_alone)
+    cabled_fleet(*boats, aboard=SCORED_BY_MODEL)
     assert until(all_have_scores, 90), "some boat reports no score"
     time.sleep(3)
 
