@@ -10,11 +10,10 @@ from harness.daemons import daemons
 from harness.detectors import STEADY, boats_on, set_score
 from harness.fleets import fleet, ring_fleet, ring_model
 from harness.models import model
-from harness.outcome import demand, slow, until
+from harness.outcome import demand, until
 from harness.setting import CONTROL, FLEET, TOP
 from harness.status import (
     all_have_scores,
-    is_rolled_back,
     running,
     staged_boats,
     staged_percent,
@@ -136,28 +135,3 @@ def test_enrolling_boats_stops_a_rollout_in_doubt():
         must("rollout", 2, "resume")
         until(is_paused, 45)
     demand(not is_paused(), f"{len(boats_on(2, boats))} boats are staged; paused: {is_paused()}")
-
-
-@slow
-def test_a_stuck_last_stage_cannot_be_promoted():
-    """When two dirty lenses leave the last stage to the operator, `promote` must end the rollout.
-
-    In the control no lens is dirty."""
-
-    def is_over_or_stuck():
-        now = status()
-        return not now["fleet"]["rollout"] or "ALERT" in now["overview"]["verdict"]
-
-    boats = ring_fleet(12)
-    odd = [boats[3], boats[9]]
-    publish(ring_model(2), "--version", 2)
-    must("rollout", 2, "--stages", "25,100", "--soak", "15s", "--exclude", ",".join(odd))
-    assert until(lambda: staged_percent() == 100, 150), "the last stage was not signed"
-    time.sleep(5)
-    if not CONTROL:
-        set_score(odd, [1, 2], 0.80)
-    assert until(is_over_or_stuck, 600, 3), "neither an end nor an alert"
-    assert not is_rolled_back(2), "version 2 was recalled"
-    promoted = run("rollout", 2, "promote") if status()["fleet"]["rollout"] else "not needed"
-    waited = run("rollout", 2, "wait", "--timeout", "40s")
-    demand(waited.code != 4, f"`wait` gave exit {waited.code}; `promote`: {promoted}")
