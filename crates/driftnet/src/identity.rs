@@ -107,14 +107,25 @@ pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Key<R>> {
 }
 
 /// Every key of this role in the folder: `ROLE.key`, and any `ROLE-FINGERPRINT.key` that has succeeded it.
+///
+/// A file that cannot be used may be a retired key's, so it is an error only if no other can.
 pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Key<R>>> {
-    let mut keys = Vec::new();
+    let (mut keys, mut errors) = (Vec::new(), Vec::new());
     for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         if is_key_of::<R>(&name) {
-            keys.push(read_key_file(&path)?);
+            match read_key_file(&path) {
+                Ok(key) => keys.push(key),
+                Err(error) => errors.push(error),
+            }
         }
+    }
+    for error in errors {
+        if keys.is_empty() {
+            return Err(error);
+        }
+        tracing::warn!("{error:#}");
     }
     ensure!(!keys.is_empty(), "this fleet's {}.key is needed in {}", R::NAME, folder.display());
     Ok(keys)
@@ -126,7 +137,9 @@ fn read_key_file<R: Role>(path: &Path) -> Result<Key<R>> {
 
 pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Key<R>> {
     let found = read_keys(folder)?.into_iter().find(|key| key.public() == *wanted);
-    found.with_context(|| format!("{wanted:?} is needed in {}; those there are retired", folder.display()))
+    found.with_context(|| {
+        format!("{wanted:?} is needed in {}; those there are retired or unreadable", folder.display())
+    })
 }
 
 pub fn read_station_key(folder: &Path) -> Result<Secret<role::Boat>> {
