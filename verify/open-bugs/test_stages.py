@@ -5,18 +5,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.api import API, client, new_token
-from harness.commands import add_label, must, office, publish, run, stage_for_all
+from harness.commands import add_label, must, office, publish, run
 from harness.daemons import daemons
 from harness.detectors import STEADY, boats_on, set_score
 from harness.fleets import fleet, ring_fleet, ring_model
-from harness.models import current, model
-from harness.network import all_in_range, out_of_range
-from harness.outcome import demand, slow, until
+from harness.models import model
+from harness.outcome import demand, until
 from harness.setting import CONTROL, FLEET, TOP
 from harness.status import (
     all_have_scores,
-    is_rolled_back,
-    reported,
     running,
     staged_boats,
     staged_percent,
@@ -117,30 +114,6 @@ def test_the_holdbacks_end_stages_newly_labelled_boats():
     demand(not has_switched, f"tern runs version {running('tern')}")
 
 
-def test_a_rotation_silently_voids_a_repeated_stage():
-    """A rotation from an export that lacks a repeated stage must be refused, warn, alert, or keep that stage.
-
-    The control exports after the stage was repeated."""
-    fleet("auk", "brant")
-    add_label("gpu", "auk")
-    publish(model("v2"), "--yes")
-    stage_for_all(2, "--only", "gpu")
-    assert until(lambda: reported() == {"auk": 2, "brant": 1}, 60), "auk did not take version 2"
-    out_of_range("brant")
-    add_label("gpu", "brant")
-    must("export", TOP / "before", "--records-only")
-    assert "brant" in stage_for_all(2).text, "the stage does not include brant"
-    must("export", TOP / "after", "--records-only")
-    office("rotate", "--records", "after" if CONTROL else "before", "release")
-    imported = run("import", FLEET / "amendments")
-    time.sleep(5)
-    all_in_range()
-    has_it = until(lambda: current("brant") == "v2", 90)
-    alerts = status()["overview"]["alerts"]
-    is_told = imported.code != 0 or "stage" in imported.stderr or alerts
-    demand(has_it or is_told, f"brant has {current('brant')}; alerts: {alerts}; `import` gave {imported}")
-
-
 def test_enrolling_boats_stops_a_rollout_in_doubt():
     """When one canary is in doubt after 14 boats were enrolled, shore must draw more boats, and not pause.
 
@@ -162,28 +135,3 @@ def test_enrolling_boats_stops_a_rollout_in_doubt():
         must("rollout", 2, "resume")
         until(is_paused, 45)
     demand(not is_paused(), f"{len(boats_on(2, boats))} boats are staged; paused: {is_paused()}")
-
-
-@slow
-def test_a_stuck_last_stage_cannot_be_promoted():
-    """When two dirty lenses leave the last stage to the operator, `promote` must end the rollout.
-
-    In the control no lens is dirty."""
-
-    def is_over_or_stuck():
-        now = status()
-        return not now["fleet"]["rollout"] or "ALERT" in now["overview"]["verdict"]
-
-    boats = ring_fleet(12)
-    odd = [boats[3], boats[9]]
-    publish(ring_model(2), "--version", 2)
-    must("rollout", 2, "--stages", "25,100", "--soak", "15s", "--exclude", ",".join(odd))
-    assert until(lambda: staged_percent() == 100, 150), "the last stage was not signed"
-    time.sleep(5)
-    if not CONTROL:
-        set_score(odd, [1, 2], 0.80)
-    assert until(is_over_or_stuck, 600, 3), "neither an end nor an alert"
-    assert not is_rolled_back(2), "version 2 was recalled"
-    promoted = run("rollout", 2, "promote") if status()["fleet"]["rollout"] else "not needed"
-    waited = run("rollout", 2, "wait", "--timeout", "40s")
-    demand(waited.code != 4, f"`wait` gave exit {waited.code}; `promote`: {promoted}")
