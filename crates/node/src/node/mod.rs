@@ -331,6 +331,11 @@ impl Node {
         self.gossip.waking.barred = tracks;
     }
 
+    /// Whether the track is about to move to a newer version. It may first measure a baseline, or wait for records.
+    pub fn has_move_due(&self, track: TrackName) -> bool {
+        self.track(track).has_move_due
+    }
+
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
         self.link.now = now;

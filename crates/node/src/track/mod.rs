@@ -66,6 +66,8 @@ pub(crate) struct Track {
     reporter: Option<Reporter>,
     /// While the boat asks shore for an answer: the latest list that it had when it began to.
     pub asking_since: Option<Stamp>,
+    /// A newer version is built and staged, its turn has come, and no hold is on.
+    pub has_move_due: bool,
 }
 
 impl Track {
@@ -113,6 +115,7 @@ impl Track {
             monitor,
             reporter,
             asking_since: None,
+            has_move_due: false,
         };
         if contents.is_unsettled {
             track.suspect(now, ledger);

@@ -74,6 +74,10 @@ impl Track {
                 let is_first_switch = activator.stop().is_none() && !installed.has_loaded(next);
                 is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(link.now, next.version))
             };
+            let has_turn =
+                |next: &Release| self.monitor.as_ref().is_none_or(|it| !it.is_waiting_its_turn(next.version));
+            self.has_move_due =
+                goals.next.as_ref().is_some_and(has_turn) && activator.held_for(link.now).is_zero();
             let may_advance = gossip.waking.may_advance() && !gossip.waking.barred.contains(&ledger.track());
             let next = goals.next.as_ref().filter(|next| may_advance && !is_delayed(next));
             // A stage spreads faster than a list, and the list that shore signed with it may hold this boat.

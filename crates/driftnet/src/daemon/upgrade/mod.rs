@@ -38,6 +38,9 @@ use crate::{
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
 /// The wait after a trial that failed for a fault of the boat's own.
 const REST_AFTER_EXCUSE: Duration = Duration::from_secs(100);
+/// A run puts off a repeated trial for this long at most, since the release may mend what it is waiting for. It is longer
+/// than a model waits for its baseline.
+const LONGEST_REST: Duration = Duration::from_secs(600);
 
 pub struct Upgrader {
     launcher: Option<Launcher>,
@@ -269,10 +272,7 @@ impl Upgrader {
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
     /// the slot too.
     fn is_excused(&self, node: &Node, slot: &Slot) -> bool {
-        let attempts = self.launcher.as_ref().and_then(|it| {
-            it.briefing.slots.attempts_on(slot).filter(|_| !it.briefing.slots.kept.contains(slot))
-        });
-        attempts.is_some_and(|attempts| {
+        self.failed_attempts(slot).is_some_and(|attempts| {
             attempts.reason.starts_with(CANNOT_SAVE)
                 || proof::blames_a_detector(&attempts.reason)
                     && model_tracks(node).any(|track| node.activity(track) == Activity::Down)
@@ -304,7 +304,8 @@ impl Upgrader {
             self.forget(now, node, &slot_for(call));
             self.rests_until = now + REST_AFTER_EXCUSE;
         }
-        node.ask_shore(call.track, self.may_switch(now, node) && node.hops_to_shore().is_some());
+        let is_ready = self.may_switch(now, node) && !self.puts_off_repeat(now, node, &slot_for(call));
+        node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
                 .map(|usual| node.radio().stretched(usual).as_secs() as u32);
@@ -312,6 +313,18 @@ impl Upgrader {
             self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
             self.end(now, node);
         }
+    }
+
+    /// A trial bars the models, so one that it has kept waiting goes before the slot's next trial.
+    fn puts_off_repeat(&self, now: Time, node: &Node, slot: &Slot) -> bool {
+        self.failed_attempts(slot).is_some()
+            && now < Time(0) + LONGEST_REST
+            && model_tracks(node).any(|track| node.has_move_due(track))
+    }
+
+    fn failed_attempts(&self, slot: &Slot) -> Option<&Attempts> {
+        let slots = &self.launcher.as_ref()?.briefing.slots;
+        slots.attempts_on(slot).filter(|_| !slots.kept.contains(slot))
     }
 
     fn may_switch(&self, now: Time, node: &Node) -> bool {

@@ -164,7 +164,17 @@ fn a_trial_is_not_counted_if_the_disks_are_full_or_the_detector_is_down_without_
 
 #[test]
 fn no_model_is_judged_by_a_config_on_trial() {
-    let harbour = Harbour::launched(&["auk"]);
+    assert_a_model_follows_a_failed_trial(&Harbour::launched(&["auk"]));
+}
+
+#[test]
+fn a_model_whose_baseline_is_slow_goes_before_the_next_trial() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", &DETECTOR.replace("echo 0.9", "sleep 4 && echo 0.9").replace("'1s'", "'10s'"));
+    assert_a_model_follows_a_failed_trial(&harbour.launch(&["auk"]));
+}
+
+fn assert_a_model_follows_a_failed_trial(harbour: &Harbour) {
     harbour.publish_config(2, "[detector]\ncheck = 'touch judged; false'\nhealth = 'touch on-trial; false'");
     harbour.stage_on(CONFIG, 2);
     harbour.wait_until("the trial begins", || harbour.path("auk/on-trial").exists());
