@@ -11,6 +11,7 @@
 //! | `health` | Gives 1 while the boat's detectors run, and 0 while one is down. |
 
 mod handover;
+mod history;
 mod launcher;
 mod proof;
 mod silence;
@@ -26,7 +27,7 @@ use driftnet_release::{BoatId, Content, Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
 pub use self::{handover::Handover, launcher::Launcher};
-use self::{proof::SlotProof, silence::ShoreSilence};
+use self::{history::TrialHistory, proof::SlotProof, silence::ShoreSilence};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
@@ -46,16 +47,17 @@ pub struct Upgrader {
     launcher: Option<Launcher>,
     /// The releases in the launcher's slots, whether running or fallbacks.
     in_slots: Vec<Release>,
-    /// The built releases that have passed a trial here. The launcher remembers only two of each kind.
-    proven: Vec<Release>,
+    /// The good releases that the launcher has dropped, since it remembers only two of each kind.
+    displaced: Vec<Release>,
     boat: BoatId,
-    /// This and `silence` are there only under the launcher.
+    /// This, `silence` and `history` are there only under the launcher.
     kept_configs: Option<Sender<Vec<KeptConfig>>>,
     /// Set until the launcher has kept the slot on trial.
     proof: Option<SlotProof>,
     /// The calls that have yet to be answered.
     calls: BTreeMap<Kind, DetectorCall>,
     silence: Option<ShoreSilence>,
+    history: Option<TrialHistory>,
     rests_until: Time,
     is_ending: bool,
 }
@@ -74,7 +76,7 @@ impl Upgrader {
         let (running, kept) = (&briefing.launch.slots, &briefing.slots.kept);
         contents.is_planned_start = briefing.is_planned;
         contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
-        let (mut in_slots, mut proven) = (Vec::new(), Vec::new());
+        let (mut in_slots, mut built) = (Vec::new(), Vec::new());
         for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
             let known = track.records.iter().filter_map(|record| record.content.release());
             let known = known.filter(|it| !track.built.contains(it)).chain(&track.built);
@@ -82,12 +84,14 @@ impl Upgrader {
                 [running, kept, &briefing.slots.set_aside].iter().any(|slots| among(slots, it))
             };
             in_slots.extend(known.filter(is_in_a_slot).cloned());
-            let loaded =
-                track.marks.iter().filter(|(it, mark)| mark.has_loaded() && track.built.contains(it));
-            proven.extend(loaded.map(|(release, _)| release.clone()));
+            built.extend_from_slice(&track.built);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
             start_from(track, release, |release| among(kept, release));
         }
+        let slots = Vec::from_iter(built.iter().filter_map(slot_of));
+        let history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
+        let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
+        let displaced = built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)).collect();
         let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, config));
         let charter = contents.trust.bytes().clone();
         Ok(Self {
@@ -95,7 +99,8 @@ impl Upgrader {
             silence: launcher.as_ref().map(|_| ShoreSilence::resume(config)).transpose()?,
             launcher,
             in_slots,
-            proven,
+            displaced,
+            history,
             boat,
             proof,
             calls: BTreeMap::new(),
@@ -254,7 +259,7 @@ impl Upgrader {
     /// launcher has dropped, the way back to it is a trial that needs no shore.
     fn return_if_need_be(&mut self, now: Time, node: &mut Node, kind: Kind) {
         let live = self
-            .proven
+            .displaced
             .iter()
             .chain(&self.in_slots)
             .filter(|it| it.track() == track_of(kind) && !node.ledgers().is_rolled_back(it));
@@ -310,9 +315,20 @@ impl Upgrader {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
                 .map(|usual| node.radio().stretched(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
+            self.note_trial(&slot_for(call));
             self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
             self.end(now, node);
         }
+    }
+
+    fn note_trial(&mut self, slot: &Slot) {
+        let (Some(history), Some(Launcher { briefing, .. })) = (&mut self.history, &self.launcher) else {
+            return;
+        };
+        // A trial that follows a look back drops what that left out.
+        let mut kept = briefing.slots.kept.clone();
+        kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
+        history.note_trial(slot, &kept);
     }
 
     /// A trial bars the models, so one that it has kept waiting goes before the slot's next trial.

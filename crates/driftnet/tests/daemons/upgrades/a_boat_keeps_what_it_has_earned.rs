@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
 
-use super::{CONFIG, DETECTOR, key_of, launcher, launcher_on};
+use super::{CONFIG, DETECTOR, PROGRAM, key_of, launcher, launcher_on};
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::Harbour,
@@ -84,6 +84,31 @@ fn its_last_good_config_after_two_rollbacks_with_no_shore() {
         harbour.wait_in_force(version - 1);
     }
     harbour.assert_loads("auk", "1\n");
+}
+
+#[test]
+fn but_no_rollback_returns_it_to_a_release_that_it_has_left() {
+    let mut harbour = Harbour::launched(&["auk"]);
+    harbour.publish_script(2, "[ ! -e broken ] || exit 9");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_on("auk", PROGRAM, 2);
+    harbour.wait_for("auk", "activated", 2);
+    harbour.stop("auk", Signal::TERM);
+    fs::write(harbour.path("auk/broken"), "").unwrap();
+    harbour.publish_script(3, "");
+    harbour.stage_on(PROGRAM, 3);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", PROGRAM, 3);
+
+    harbour.stop("shore", Signal::TERM);
+    let starts = harbour.read("auk/starts");
+    harbour.run(&format!("rollback 3 --track {PROGRAM} --key fleet/rollout.key --config auk/driftnet.toml"));
+    harbour.wait_on("auk", PROGRAM, 1);
+    harbour.wait_until("the packaged program starts", || {
+        let log = harbour.read("auk/log");
+        log.split_once("heard_rollback").is_some_and(|(_, since)| since.contains(r#""event":"started""#))
+    });
+    assert_eq!(harbour.read("auk/starts"), starts);
 }
 
 #[test]

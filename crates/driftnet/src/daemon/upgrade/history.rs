@@ -1,0 +1,88 @@
+//! What the daemon must know of earlier trials, and the launcher does not remember.
+//!
+//! It is saved as each trial is asked for. A boat that loses it only needs shore to return to an old release.
+
+use std::io;
+
+use driftnet_launcher::{Slot, Slots};
+use driftnet_store::{Memo, MemoWriter, Reading};
+use serde::{Deserialize, Serialize};
+
+use crate::{config::Config, data::SECOND_PLACE};
+
+const FILE: &str = "trials";
+
+pub struct TrialHistory {
+    saved: Saved,
+    memos: MemoWriter,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Saved {
+    /// The slots that were still kept when the launcher needed their place for a newer one.
+    displaced: Vec<Slot>,
+}
+
+impl TrialHistory {
+    /// `built` has the slots whose releases the boat still has.
+    pub fn resume(config: &Config, built: &[Slot]) -> io::Result<Self> {
+        let places = [&*config.data, &config.second];
+        let mut saved: Saved = match Memo::read_latest(places, FILE, SECOND_PLACE) {
+            Reading::Found(saved) => saved,
+            Reading::Absent | Reading::Unknown(_) => Saved::default(),
+        };
+        saved.displaced.retain(|slot| built.contains(slot));
+        Ok(Self { saved, memos: MemoWriter::start(places)? })
+    }
+
+    /// Whether the launcher dropped the slot only for want of room, and not for crashes or deafness.
+    pub fn is_displaced(&self, slot: &Slot) -> bool {
+        self.saved.displaced.contains(slot)
+    }
+
+    /// Call before asking for a trial that shore has answered for. `kept` has the slots that the launcher will still keep
+    /// when it begins.
+    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot]) {
+        self.saved.displace(slot, kept);
+        // The daemon is about to end.
+        let saving = self.memos.save(FILE, &self.saved);
+        [saving.data, saving.second].iter().for_each(|answer| _ = answer.recv_timeout(SECOND_PLACE));
+    }
+}
+
+impl Saved {
+    fn displace(&mut self, tried: &Slot, kept: &[Slot]) {
+        // A boat that has fallen past all its slots has found only the package or its own file good.
+        let has_fallen = kept.iter().all(|slot| slot.kind != tried.kind);
+        self.displaced.retain(|slot| slot.kind != tried.kind || !(has_fallen || kept.contains(slot)));
+        self.displaced.retain(|slot| slot != tried);
+        let mut after = Slots { kept: kept.to_vec(), ..Slots::default() };
+        after.keep(tried);
+        self.displaced.extend(kept.iter().filter(|slot| !after.kept.contains(slot)).cloned());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_launcher::Kind;
+
+    use super::*;
+
+    #[test]
+    fn a_slot_that_was_left_is_never_among_the_displaced() {
+        let slot = |version: &u8| Slot { kind: Kind::Config, name: version.to_string() };
+        let slots = |versions: &[u8]| Vec::from_iter(versions.iter().map(slot));
+        let mut saved = Saved::default();
+        let mut assert_trial = |tried, kept: &[u8], displaced: &[u8]| {
+            saved.displace(&slot(&tried), &slots(kept));
+            assert_eq!(saved.displaced, slots(displaced));
+        };
+        assert_trial(3, &[2], &[]);
+        // The boat has left 3.
+        assert_trial(4, &[2], &[]);
+        assert_trial(5, &[4, 2], &[2]);
+        assert_trial(6, &[5, 4], &[2, 4]);
+        // That trial has failed, and the boat has then left 5 and 4.
+        assert_trial(7, &[], &[]);
+    }
+}
