@@ -1,6 +1,7 @@
 //! What the daemon must know of earlier trials, and the launcher does not remember.
 //!
-//! It is saved as each trial is asked for. A boat that loses it only needs shore to return to an old release.
+//! It is saved as each trial is asked for. A boat that loses it needs shore to return to an old release, and may give
+//! a new one more trials.
 
 use std::io;
 
@@ -21,6 +22,8 @@ pub struct TrialHistory {
 struct Saved {
     /// The slots that were still kept when the launcher needed their place for a newer one.
     displaced: Vec<Slot>,
+    /// For each kind, the slot that was last tried, if every detector ran just before.
+    tried_in_health: Vec<Slot>,
 }
 
 impl TrialHistory {
@@ -40,10 +43,17 @@ impl TrialHistory {
         self.saved.displaced.contains(slot)
     }
 
+    /// Whether every detector ran just before the slot's last trial.
+    pub fn was_tried_in_health(&self, slot: &Slot) -> bool {
+        self.saved.tried_in_health.contains(slot)
+    }
+
     /// Call before asking for a trial that shore has answered for. `kept` has the slots that the launcher will still keep
     /// when it begins.
-    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot]) {
+    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot], detectors_run: bool) {
         self.saved.displace(slot, kept);
+        self.saved.tried_in_health.retain(|other| other.kind != slot.kind);
+        self.saved.tried_in_health.extend(detectors_run.then(|| slot.clone()));
         // The daemon is about to end.
         let saving = self.memos.save(FILE, &self.saved);
         [saving.data, saving.second].iter().for_each(|answer| _ = answer.recv_timeout(SECOND_PLACE));

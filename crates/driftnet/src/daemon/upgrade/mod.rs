@@ -10,6 +10,7 @@
 //! | `activate` of an older version | Have the launcher forget the slot that runs, and end. |
 //! | `health` | Gives 1 while the boat's detectors run, and 0 while one is down. |
 
+mod detectors;
 mod handover;
 mod history;
 mod launcher;
@@ -26,8 +27,8 @@ use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
 use driftnet_release::{BoatId, Content, Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
+use self::{detectors::Detectors, history::TrialHistory, proof::SlotProof, silence::ShoreSilence};
 pub use self::{handover::Handover, launcher::Launcher};
-use self::{history::TrialHistory, proof::SlotProof, silence::ShoreSilence};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
@@ -58,6 +59,7 @@ pub struct Upgrader {
     calls: BTreeMap<Kind, DetectorCall>,
     silence: Option<ShoreSilence>,
     history: Option<TrialHistory>,
+    detectors: Detectors,
     rests_until: Time,
     is_ending: bool,
 }
@@ -92,7 +94,7 @@ impl Upgrader {
         let history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
         let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
         let displaced = built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)).collect();
-        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, config));
+        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial));
         let charter = contents.trust.bytes().clone();
         Ok(Self {
             kept_configs: launcher.as_ref().map(|_| kept_configs::keep(config, charter)).transpose()?,
@@ -103,6 +105,7 @@ impl Upgrader {
             history,
             boat,
             proof,
+            detectors: Detectors::new(config),
             calls: BTreeMap::new(),
             rests_until: Time(0) + timers::TRIAL_DELAY,
             is_ending: false,
@@ -190,7 +193,8 @@ impl Upgrader {
 
     /// Takes the end of each of the real detectors' commands.
     pub fn note_exit(&mut self, now: Time, node: &mut Node, exit: &Exit) {
-        if let Some(Err(reason)) = self.proof.as_mut().map(|proof| proof.note(exit)) {
+        self.detectors.note(exit);
+        if let Some(Err(reason)) = self.proof.as_ref().map(|proof| proof.note(exit)) {
             self.tell(ToLauncher::Failing(reason));
             self.end(now, node);
         }
@@ -213,7 +217,7 @@ impl Upgrader {
             self.forget(now, node, &slot);
         }
         if let (Some(proof), Some(launcher), false) = (&mut self.proof, &self.launcher, self.is_ending) {
-            proof.review(node, launcher);
+            proof.review(node, launcher, self.detectors.all_run(node));
         }
         // One thing changes at a time, so that a model is never judged by a config or program that is itself in doubt.
         let is_in_doubt = self.proof.is_some() || self.is_looking_back();
@@ -276,12 +280,25 @@ impl Upgrader {
 
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
     /// the slot too.
-    fn is_excused(&self, node: &Node, slot: &Slot) -> bool {
-        self.failed_attempts(slot).is_some_and(|attempts| {
-            attempts.reason.starts_with(CANNOT_SAVE)
-                || proof::blames_a_detector(&attempts.reason)
-                    && model_tracks(node).any(|track| node.activity(track) == Activity::Down)
-        })
+    fn is_excused(&self, now: Time, node: &Node, slot: &Slot) -> bool {
+        self.failed_attempts(slot).is_some_and(|attempts| attempts.reason.starts_with(CANNOT_SAVE))
+            || self.failed_for_a_detector(slot)
+                && model_tracks(node).any(|track| node.activity(track) == Activity::Down)
+                && !self.awaits_recovery(now, node, slot)
+    }
+
+    /// A detector that ran until the slot's trial may have been knocked out by it, and is given time to come back. If it
+    /// does, the trial counts. A reboot ends the wait.
+    fn awaits_recovery(&self, now: Time, node: &Node, slot: &Slot) -> bool {
+        self.failed_for_a_detector(slot)
+            && self.history.as_ref().is_some_and(|it| it.was_tried_in_health(slot))
+            && self.launcher.as_ref().is_some_and(|it| it.briefing.is_planned)
+            && now < Time(0) + LONGEST_REST
+            && !self.detectors.all_run(node)
+    }
+
+    fn failed_for_a_detector(&self, slot: &Slot) -> bool {
+        self.failed_attempts(slot).is_some_and(|attempts| proof::blames_a_detector(&attempts.reason))
     }
 
     /// Returns the call's answer, once it has one.
@@ -305,30 +322,33 @@ impl Upgrader {
 
     /// Shore's answer to this daemon is the control for the trial: if the next gets none, the slot is the likely cause.
     fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
-        if self.may_switch(now, node) && self.is_excused(node, &slot_for(call)) {
-            self.forget(now, node, &slot_for(call));
+        let slot = slot_for(call);
+        if self.may_switch(now, node) && self.is_excused(now, node, &slot) {
+            self.forget(now, node, &slot);
             self.rests_until = now + REST_AFTER_EXCUSE;
         }
-        let is_ready = self.may_switch(now, node) && !self.puts_off_repeat(now, node, &slot_for(call));
+        let is_ready = self.may_switch(now, node)
+            && !self.awaits_recovery(now, node, &slot)
+            && !self.puts_off_repeat(now, node, &slot);
         node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
                 .map(|usual| node.radio().stretched(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
-            self.note_trial(&slot_for(call));
-            self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
+            self.note_trial(node, &slot);
+            self.tell(ToLauncher::Try(Trial { slot, contact_s, limit_s }));
             self.end(now, node);
         }
     }
 
-    fn note_trial(&mut self, slot: &Slot) {
+    fn note_trial(&mut self, node: &Node, slot: &Slot) {
         let (Some(history), Some(Launcher { briefing, .. })) = (&mut self.history, &self.launcher) else {
             return;
         };
         // A trial that follows a look back drops what that left out.
         let mut kept = briefing.slots.kept.clone();
         kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
-        history.note_trial(slot, &kept);
+        history.note_trial(slot, &kept, self.detectors.all_run(node));
     }
 
     /// A trial bars the models, so one that it has kept waiting goes before the slot's next trial.

@@ -1,13 +1,11 @@
 //! How a daemon on trial proves its slot: by a fresh signed answer from shore, with every detector running.
 
-use std::collections::BTreeSet;
-
 use driftnet_launcher::protocol::{ToLauncher, Trial};
-use driftnet_node::{Activity, Hook, Node};
+use driftnet_node::Node;
 use driftnet_release::TrackName;
 
-use super::{Launcher, model_tracks};
-use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput, own_tracks::track_of};
+use super::Launcher;
+use crate::{daemon::detector::Exit, own_tracks::track_of};
 
 const NO_SIGN: &str = "the detector gave no sign of running";
 const LOAD_FAILED: &str = "`activate` failed";
@@ -24,29 +22,17 @@ pub struct SlotProof {
     is_in_contact: bool,
     hops: Option<u8>,
     is_answered: bool,
-    /// The tracks that have a `health` command, and have yet to get a value from it.
-    unscored: BTreeSet<TrackName>,
     last_said: Option<ToLauncher>,
 }
 
 impl SlotProof {
-    pub fn new(trial: &Trial, config: &Config) -> Self {
+    pub fn new(trial: &Trial) -> Self {
         let (track, is_a_return) = (track_of(trial.slot.kind), trial.contact_s == Trial::NO_CONTACT);
-        let scored = config.tracks.iter().filter(|(_, detector)| detector.health.is_some());
-        let unscored = scored.map(|(&track, _)| track).collect();
-        Self {
-            track,
-            is_a_return,
-            is_in_contact: false,
-            hops: None,
-            is_answered: false,
-            unscored,
-            last_said: None,
-        }
+        Self { track, is_a_return, is_in_contact: false, hops: None, is_answered: false, last_said: None }
     }
 
     /// Tells the launcher what is still lacking, or that the slot is to be kept.
-    pub fn review(&mut self, node: &mut Node, launcher: &Launcher) {
+    pub fn review(&mut self, node: &mut Node, launcher: &Launcher, detectors_run: bool) {
         self.is_answered |= self.is_a_return || node.has_answer(self.track);
         node.ask_shore(self.track, !self.is_answered);
         if std::mem::replace(&mut self.hops, node.hops_to_shore()) != self.hops {
@@ -58,14 +44,10 @@ impl SlotProof {
             self.is_in_contact = true;
             launcher.tell(ToLauncher::InContact);
         }
-        let runs = |track| match node.activity(track) {
-            Activity::Absent => true,
-            activity => activity == Activity::Running && !self.unscored.contains(&track),
-        };
         let message = match () {
             () if self.is_a_return => ToLauncher::Keep,
             () if !self.is_answered => ToLauncher::Lacking("shore did not answer".into()),
-            () if !model_tracks(node).all(runs) => ToLauncher::Lacking(NO_SIGN.into()),
+            () if !detectors_run => ToLauncher::Lacking(NO_SIGN.into()),
             () => ToLauncher::Keep,
         };
         if self.last_said.replace(message.clone()).as_ref() != Some(&message) {
@@ -75,16 +57,10 @@ impl SlotProof {
 
     /// Takes the end of each of the detectors' commands. A failed load is an error, which ends the trial at once,
     /// because the detector may be off until the boat has gone back.
-    pub fn note(&mut self, Exit { call, result, .. }: &Exit) -> Result<(), String> {
+    pub fn note(&self, Exit { call, result, .. }: &Exit) -> Result<(), String> {
         match result {
-            Err(failure) if call.hook.loads() => return Err(format!("{LOAD_FAILED}: {failure}")),
-            Ok(printed)
-                if call.hook == Hook::Health && !HealthOutput::parse(printed).metrics().is_empty() =>
-            {
-                self.unscored.remove(&call.track);
-            }
-            _ => {}
+            Err(failure) if call.hook.loads() => Err(format!("{LOAD_FAILED}: {failure}")),
+            _ => Ok(()),
         }
-        Ok(())
     }
 }

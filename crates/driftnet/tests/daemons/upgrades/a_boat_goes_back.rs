@@ -174,6 +174,24 @@ fn from_a_config_that_breaks_one_of_the_detectors_commands() {
 }
 
 #[test]
+fn for_good_from_a_config_that_knocks_the_detector_out_for_a_while() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", &DETECTOR.replace("exec 9>", "[ ! -e wedged ] || exit 1; exec 9>"));
+    let harbour = harbour.launch(&["auk"]);
+    harbour.publish_config(2, "detector.activate = 'touch wedged; false'");
+    harbour.stage_on(CONFIG, 2);
+    for trials in 1..=3 {
+        harbour.wait_until("a trial fails", || harbour.count("auk", "went_back", 2) == trials);
+        if trials < 3 {
+            std::thread::sleep(Duration::from_secs(60));
+            assert!(harbour.read("auk/data/slots.json").contains(CONFIG), "the trial was struck off");
+        }
+        fs::remove_file(harbour.path("auk/wedged")).unwrap();
+    }
+    assert_eq!(harbour.events("auk", "went_back")[2]["gave_up"], true);
+}
+
+#[test]
 fn from_kept_programs_that_no_longer_start_and_comes_forward_again_on_retry() {
     let mut harbour = Harbour::launched(&BOATS);
     for version in [2, 3] {
