@@ -82,3 +82,30 @@ impl Save {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::{Kind, Slot};
+
+    #[test]
+    #[should_panic(expected = "the stale copy won")]
+    fn what_an_older_launcher_saved_last_outranks_the_second_copy() {
+        let top = std::env::temp_dir().join(format!("driftnet-slots-{}", std::process::id()));
+        let [data, second] = ["data", "second"].map(|name| top.join(name));
+        [&data, &second].into_iter().for_each(|place| fs::create_dir_all(place).unwrap());
+        let file = SlotsFile::of(&Station { data, second: Some(second), user: 0, format: 2 }).unwrap();
+        let [earlier, later] = ["2", "3"].map(|name| Slots {
+            kept: vec![Slot { kind: Kind::Config, name: name.into() }],
+            ..Slots::default()
+        });
+        file.save(&earlier).0.iter().for_each(|answer| answer.recv().unwrap().unwrap());
+        // The launcher of 0.2.0 writes no serial, and only to the data folder.
+        fs::write(file.data.join(NAME), serde_json::to_vec(&later).unwrap()).unwrap();
+        let read = file.read();
+        fs::remove_dir_all(top).unwrap();
+        assert_eq!(read, Reading::Found(later), "the stale copy won");
+    }
+}
