@@ -10,7 +10,9 @@
 //! | `activate` of an older version | Have the launcher forget the slot that runs, and end. |
 //! | `health` | Gives 1 while the boat's detectors run, and 0 while one is down. |
 
+mod detectors;
 mod handover;
+mod history;
 mod launcher;
 mod proof;
 mod silence;
@@ -25,8 +27,8 @@ use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
 use driftnet_release::{BoatId, Content, Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
+use self::{detectors::Detectors, history::TrialHistory, proof::SlotProof, silence::ShoreSilence};
 pub use self::{handover::Handover, launcher::Launcher};
-use self::{proof::SlotProof, silence::ShoreSilence};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
@@ -38,21 +40,26 @@ use crate::{
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
 /// The wait after a trial that failed for a fault of the boat's own.
 const REST_AFTER_EXCUSE: Duration = Duration::from_secs(100);
+/// A run puts off a repeated trial for this long at most, since the release may mend what it is waiting for. It is longer
+/// than a model waits for its baseline.
+const LONGEST_REST: Duration = Duration::from_secs(600);
 
 pub struct Upgrader {
     launcher: Option<Launcher>,
     /// The releases in the launcher's slots, whether running or fallbacks.
     in_slots: Vec<Release>,
-    /// The built releases that have passed a trial here. The launcher remembers only two of each kind.
-    proven: Vec<Release>,
+    /// The good releases that the launcher has dropped, since it remembers only two of each kind.
+    displaced: Vec<Release>,
     boat: BoatId,
-    /// This and `silence` are there only under the launcher.
+    /// This, `silence` and `history` are there only under the launcher.
     kept_configs: Option<Sender<Vec<KeptConfig>>>,
     /// Set until the launcher has kept the slot on trial.
     proof: Option<SlotProof>,
     /// The calls that have yet to be answered.
     calls: BTreeMap<Kind, DetectorCall>,
     silence: Option<ShoreSilence>,
+    history: Option<TrialHistory>,
+    detectors: Detectors,
     rests_until: Time,
     is_ending: bool,
 }
@@ -71,7 +78,7 @@ impl Upgrader {
         let (running, kept) = (&briefing.launch.slots, &briefing.slots.kept);
         contents.is_planned_start = briefing.is_planned;
         contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
-        let (mut in_slots, mut proven) = (Vec::new(), Vec::new());
+        let (mut in_slots, mut built) = (Vec::new(), Vec::new());
         for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
             let known = track.records.iter().filter_map(|record| record.content.release());
             let known = known.filter(|it| !track.built.contains(it)).chain(&track.built);
@@ -79,22 +86,26 @@ impl Upgrader {
                 [running, kept, &briefing.slots.set_aside].iter().any(|slots| among(slots, it))
             };
             in_slots.extend(known.filter(is_in_a_slot).cloned());
-            let loaded =
-                track.marks.iter().filter(|(it, mark)| mark.has_loaded() && track.built.contains(it));
-            proven.extend(loaded.map(|(release, _)| release.clone()));
+            built.extend_from_slice(&track.built);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
             start_from(track, release, |release| among(kept, release));
         }
-        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, config));
+        let slots = Vec::from_iter(built.iter().filter_map(slot_of));
+        let history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
+        let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
+        let displaced = built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)).collect();
+        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial));
         let charter = contents.trust.bytes().clone();
         Ok(Self {
             kept_configs: launcher.as_ref().map(|_| kept_configs::keep(config, charter)).transpose()?,
             silence: launcher.as_ref().map(|_| ShoreSilence::resume(config)).transpose()?,
             launcher,
             in_slots,
-            proven,
+            displaced,
+            history,
             boat,
             proof,
+            detectors: Detectors::new(config),
             calls: BTreeMap::new(),
             rests_until: Time(0) + timers::TRIAL_DELAY,
             is_ending: false,
@@ -182,7 +193,8 @@ impl Upgrader {
 
     /// Takes the end of each of the real detectors' commands.
     pub fn note_exit(&mut self, now: Time, node: &mut Node, exit: &Exit) {
-        if let Some(Err(reason)) = self.proof.as_mut().map(|proof| proof.note(exit)) {
+        self.detectors.note(exit);
+        if let Some(Err(reason)) = self.proof.as_ref().map(|proof| proof.note(exit)) {
             self.tell(ToLauncher::Failing(reason));
             self.end(now, node);
         }
@@ -205,7 +217,7 @@ impl Upgrader {
             self.forget(now, node, &slot);
         }
         if let (Some(proof), Some(launcher), false) = (&mut self.proof, &self.launcher, self.is_ending) {
-            proof.review(node, launcher);
+            proof.review(node, launcher, self.detectors.all_run(node));
         }
         // One thing changes at a time, so that a model is never judged by a config or program that is itself in doubt.
         let is_in_doubt = self.proof.is_some() || self.is_looking_back();
@@ -251,7 +263,7 @@ impl Upgrader {
     /// launcher has dropped, the way back to it is a trial that needs no shore.
     fn return_if_need_be(&mut self, now: Time, node: &mut Node, kind: Kind) {
         let live = self
-            .proven
+            .displaced
             .iter()
             .chain(&self.in_slots)
             .filter(|it| it.track() == track_of(kind) && !node.ledgers().is_rolled_back(it));
@@ -268,15 +280,25 @@ impl Upgrader {
 
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
     /// the slot too.
-    fn is_excused(&self, node: &Node, slot: &Slot) -> bool {
-        let attempts = self.launcher.as_ref().and_then(|it| {
-            it.briefing.slots.attempts_on(slot).filter(|_| !it.briefing.slots.kept.contains(slot))
-        });
-        attempts.is_some_and(|attempts| {
-            attempts.reason.starts_with(CANNOT_SAVE)
-                || proof::blames_a_detector(&attempts.reason)
-                    && model_tracks(node).any(|track| node.activity(track) == Activity::Down)
-        })
+    fn is_excused(&self, now: Time, node: &Node, slot: &Slot) -> bool {
+        self.failed_attempts(slot).is_some_and(|attempts| attempts.reason.starts_with(CANNOT_SAVE))
+            || self.failed_for_a_detector(slot)
+                && model_tracks(node).any(|track| node.activity(track) == Activity::Down)
+                && !self.awaits_recovery(now, node, slot)
+    }
+
+    /// A detector that ran until the slot's trial may have been knocked out by it, and is given time to come back. If it
+    /// does, the trial counts. A reboot ends the wait.
+    fn awaits_recovery(&self, now: Time, node: &Node, slot: &Slot) -> bool {
+        self.failed_for_a_detector(slot)
+            && self.history.as_ref().is_some_and(|it| it.was_tried_in_health(slot))
+            && self.launcher.as_ref().is_some_and(|it| it.briefing.is_planned)
+            && now < Time(0) + LONGEST_REST
+            && !self.detectors.all_run(node)
+    }
+
+    fn failed_for_a_detector(&self, slot: &Slot) -> bool {
+        self.failed_attempts(slot).is_some_and(|attempts| proof::blames_a_detector(&attempts.reason))
     }
 
     /// Returns the call's answer, once it has one.
@@ -300,18 +322,45 @@ impl Upgrader {
 
     /// Shore's answer to this daemon is the control for the trial: if the next gets none, the slot is the likely cause.
     fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
-        if self.may_switch(now, node) && self.is_excused(node, &slot_for(call)) {
-            self.forget(now, node, &slot_for(call));
+        let slot = slot_for(call);
+        if self.may_switch(now, node) && self.is_excused(now, node, &slot) {
+            self.forget(now, node, &slot);
             self.rests_until = now + REST_AFTER_EXCUSE;
         }
-        node.ask_shore(call.track, self.may_switch(now, node) && node.hops_to_shore().is_some());
+        let is_ready = self.may_switch(now, node)
+            && !self.awaits_recovery(now, node, &slot)
+            && !self.puts_off_repeat(now, node, &slot);
+        node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
                 .map(|usual| node.radio().stretched(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
-            self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
+            self.note_trial(node, &slot);
+            self.tell(ToLauncher::Try(Trial { slot, contact_s, limit_s }));
             self.end(now, node);
         }
+    }
+
+    fn note_trial(&mut self, node: &Node, slot: &Slot) {
+        let (Some(history), Some(Launcher { briefing, .. })) = (&mut self.history, &self.launcher) else {
+            return;
+        };
+        // A trial that follows a look back drops what that left out.
+        let mut kept = briefing.slots.kept.clone();
+        kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
+        history.note_trial(slot, &kept, self.detectors.all_run(node));
+    }
+
+    /// A trial bars the models, so one that it has kept waiting goes before the slot's next trial.
+    fn puts_off_repeat(&self, now: Time, node: &Node, slot: &Slot) -> bool {
+        self.failed_attempts(slot).is_some()
+            && now < Time(0) + LONGEST_REST
+            && model_tracks(node).any(|track| node.has_move_due(track))
+    }
+
+    fn failed_attempts(&self, slot: &Slot) -> Option<&Attempts> {
+        let slots = &self.launcher.as_ref()?.briefing.slots;
+        slots.attempts_on(slot).filter(|_| !slots.kept.contains(slot))
     }
 
     fn may_switch(&self, now: Time, node: &Node) -> bool {

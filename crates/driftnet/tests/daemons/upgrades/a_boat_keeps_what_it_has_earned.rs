@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
 
-use super::{CONFIG, DETECTOR, key_of, launcher, launcher_on};
+use super::{CONFIG, DETECTOR, PROGRAM, key_of, launcher, launcher_on};
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::Harbour,
@@ -87,6 +87,31 @@ fn its_last_good_config_after_two_rollbacks_with_no_shore() {
 }
 
 #[test]
+fn but_no_rollback_returns_it_to_a_release_that_it_has_left() {
+    let mut harbour = Harbour::launched(&["auk"]);
+    harbour.publish_script(2, "[ ! -e broken ] || exit 9");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_on("auk", PROGRAM, 2);
+    harbour.wait_for("auk", "activated", 2);
+    harbour.stop("auk", Signal::TERM);
+    fs::write(harbour.path("auk/broken"), "").unwrap();
+    harbour.publish_script(3, "");
+    harbour.stage_on(PROGRAM, 3);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", PROGRAM, 3);
+
+    harbour.stop("shore", Signal::TERM);
+    let starts = harbour.read("auk/starts");
+    harbour.run(&format!("rollback 3 --track {PROGRAM} --key fleet/rollout.key --config auk/driftnet.toml"));
+    harbour.wait_on("auk", PROGRAM, 1);
+    harbour.wait_until("the packaged program starts", || {
+        let log = harbour.read("auk/log");
+        log.split_once("heard_rollback").is_some_and(|(_, since)| since.contains(r#""event":"started""#))
+    });
+    assert_eq!(harbour.read("auk/starts"), starts);
+}
+
+#[test]
 fn a_config_for_a_label_that_it_has_lost() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.configure("auk", DETECTOR);
@@ -164,7 +189,17 @@ fn a_trial_is_not_counted_if_the_disks_are_full_or_the_detector_is_down_without_
 
 #[test]
 fn no_model_is_judged_by_a_config_on_trial() {
-    let harbour = Harbour::launched(&["auk"]);
+    assert_a_model_follows_a_failed_trial(&Harbour::launched(&["auk"]));
+}
+
+#[test]
+fn a_model_whose_baseline_is_slow_goes_before_the_next_trial() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", &DETECTOR.replace("echo 0.9", "sleep 4 && echo 0.9").replace("'1s'", "'10s'"));
+    assert_a_model_follows_a_failed_trial(&harbour.launch(&["auk"]));
+}
+
+fn assert_a_model_follows_a_failed_trial(harbour: &Harbour) {
     harbour.publish_config(2, "[detector]\ncheck = 'touch judged; false'\nhealth = 'touch on-trial; false'");
     harbour.stage_on(CONFIG, 2);
     harbour.wait_until("the trial begins", || harbour.path("auk/on-trial").exists());
