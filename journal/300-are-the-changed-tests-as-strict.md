@@ -70,3 +70,4 @@ Each of the 68 tests in `verify/open-bugs` makes a demand. Three checks ask for 
 ## Afterwards
 
 The three eased tests of withdrawals were restored as this check asked: they run the real `rotate --withdraw` again.
+`a_status_that_comes_before_the_first_step_tells_of_no_hold` changed once more, with no second reader. A boat now also reads its charter before its socket opens, so the test arms the same fault after that read. Its assertions are the same.

@@ -184,13 +184,20 @@ fn a_status_that_comes_before_the_first_step_tells_of_no_hold() {
     let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
     let note = r#"{"boot": "an earlier boot", "until": {"secs": 3600, "nanos": 0}}"#;
     std::fs::write(harbour.path("auk/data/hold"), note).unwrap();
-    let (hung, folder) = (disk.fault(Calls::READ, "auk/identity/charter", Effect::Hang), harbour.path("auk"));
+    let (early, folder) = (disk.fault(Calls::READ, "auk/data/hold", Effect::Hang), harbour.path("auk"));
     let output = thread::scope(|scope| {
         let driftnet = disk.driftnet();
         let starting = scope.spawn(|| harbour.start_with("auk", driftnet));
-        while hung.struck() == 0 && !starting.is_finished() {
-            thread::sleep(Duration::from_millis(10));
-        }
+        let reach = |struck: &dyn Fn() -> bool| {
+            while !struck() && !starting.is_finished() {
+                thread::sleep(Duration::from_millis(10));
+            }
+        };
+        // The hold is read before the socket opens, and the charter is next read after that.
+        reach(&|| early.struck() > 0);
+        let hung = disk.fault(Calls::READ, "auk/identity/charter", Effect::Hang);
+        drop(early);
+        reach(&|| hung.struck() > 0);
         let status =
             scope.spawn(|| Command::new(DRIFTNET).args(["status", "--json"]).current_dir(&folder).output());
         // Time to ask. A status that comes later passes too.
