@@ -124,3 +124,22 @@ fn new_shores_begin_the_log_again_once_all_are_there_and_a_boat_has_been_met() {
         assert_eq!(coast.view(WEST).audit[0].action, AuditAction::Restored);
     }
 }
+
+/// A known limit: the shared clock is not put forward while any hold runs.
+#[test]
+#[should_panic(expected = "the hold has ended")]
+fn a_shore_that_missed_a_hold_and_starts_first_keeps_to_a_clock_that_still_lags() {
+    let mut coast = ThreeShores::new();
+    coast.order(FIRST, hold(600));
+    for shore in ALL {
+        coast.shores[shore].clock_lead_s = 7200;
+        coast.start(shore, Reach::All);
+        coast.wait(15);
+    }
+    coast.set_reach(EAST, Reach::Off);
+    coast.order(FIRST, hold(3600));
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+    coast.start(EAST, Reach::All);
+    coast.wait(15);
+    assert!(coast.view(EAST).boats[0].hold.is_some_and(|it| it.left_s > 3500), "the hold has ended");
+}
