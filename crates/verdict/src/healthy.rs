@@ -176,6 +176,13 @@ impl<'a, 'b> Checkup<'a, 'b> {
             (true, None) if own.metrics.iter().all(|it| it.name != metric.name) => {
                 return Some(Condition::Excused);
             }
+            // The release has begun to give an optional metric, and is judged by the others.
+            (true, None)
+                if metric.is_optional_among(&own.metrics)
+                    && own.metrics.iter().any(|it| heard.baseline(&it.name, own.signed_at).is_some()) =>
+            {
+                return None;
+            }
             (true, None) => return Some(Condition::NoBaseline),
         }
         let owed = Shortfall::find(self.shortfalls, staged.boat.id, metric);

@@ -228,3 +228,19 @@ fn canaries_that_hear_of_their_stage_late_are_still_compared_with_the_other_boat
         assert_eq!(is_recalled, on_old == WELL);
     }
 }
+
+#[test]
+fn a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics() {
+    for (on_two, passes) in [(40.0, true), (400.0, false)] {
+        let mut voyage = Voyage::new(12);
+        let health = |boat: &Vessel| match boat.version {
+            1 => vec![("latency", 40.0)],
+            _ => vec![(Metric::SCORE, WELL), ("latency", on_two)],
+        };
+        voyage.metrics.push(latency());
+        voyage.sail_with(1200, health);
+        voyage.pin(2, CANARIES);
+        voyage.sail_with(300, health);
+        assert_eq!(voyage.verdict(2) == Verdict::Promote, passes, "{:?}", voyage.verdict(2));
+    }
+}
