@@ -10,7 +10,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | Subject | Entries |
 |---|---|
 | **What a boat runs** | [the record of the detectors](260-the-record-of-the-detectors.md) · [a deputy keeps the deadline](261-a-deputy-keeps-the-deadline.md) · [absent is not unknown](265-absent-is-not-unknown.md) · [summaries of rollbacks](266-summaries-of-rollbacks-return.md) · [counts that rescue a boat](267-counts-that-rescue-a-boat.md) |
-| **The verdict** | [healthy must be shown](270-healthy-is-shown.md) · [evidence names its release](271-evidence-names-its-release.md) |
+| **The verdict** | [healthy must be shown](270-healthy-is-shown.md) · [evidence names its release](271-evidence-names-its-release.md) · [a second opinion](272-a-held-stage-gets-a-second-opinion.md) |
 | **What shore has confirmed** | [an all-clear](258-an-all-clear-needs-the-boats-own-word.md) · [duties from the log](275-duties-come-from-the-log.md) · [one queue of orders](276-one-queue-of-orders.md) · [a late entry goes last](280-a-late-entry-goes-last.md) · [trusting a token](281-when-a-token-is-trusted.md) · [earning the lead](282-earning-the-lead.md) · [one clock](283-one-clock-for-all-shores.md) |
 | **Models** | [what `fit` measures](290-what-fit-measures.md) · [frozen weights](291-frozen-weights-under-factors.md) · [files in the log](292-files-in-the-log.md) · [withdrawn releases](285-what-a-rotation-leaves-of-a-withdrawn-release.md) |
 | **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) |

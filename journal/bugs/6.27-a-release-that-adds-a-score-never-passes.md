@@ -9,7 +9,7 @@ stage did not pass, and extra draws took it to 87.5%. This is a regression: rele
 baseline holds a stage ([fix 5.1](5.1-a-boat-boots-into-a-release.md)). `does_without` (`verdict`, `measurements.rs`)
 lets off only a boat that has never given a score, so `flaw` (`healthy.rs`) finds a score with no baseline.
 
-**State.** Open, with no attempt yet. A boat could do without an optional metric if it has a baseline for the stage that
-lacks only that metric. A boat with no baseline at all must still hold the stage.
+**Fix.** A boat is let off an optional metric that has no baseline, if it has one for another metric of the stage. A boat
+with no baseline at all still holds the stage.
 
-**Test.** `a_release_that_adds_a_score_never_passes`, in `verify/open-bugs/test_metrics.py`, is expected to fail.
+**Test.** `a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics`.

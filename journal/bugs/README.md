@@ -1,9 +1,9 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 309, 122 are fixed, 18 are partly fixed, 146 are open, and 23 are limits that no station can avoid, or that break no promise.
+Of the 344, 156 are fixed, 22 are partly fixed, 143 are open, and 23 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
-An open bug has a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md), unless nobody can yet repeat it.
+Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md). Those of the dashboard have none.
 The files here whose names begin with a letter are about bugs from before that release.
 
 | Cause | Bug | State | Journal |
@@ -25,6 +25,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | open | [1.12](1.12-what-a-restart-cannot-know.md) |
 | 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | open | [1.12](1.12-what-a-restart-cannot-know.md) |
 | 1. What the detector has loaded | A daemon that has just started can stop a sound detector | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | A rolled-back config's broken `activate` stays for good | fixed | [1.40](1.40-unproven-commands-stay-for-good.md) |
+| 1. What the detector has loaded | A revert uses old commands while a config is set aside | fixed | [1.41](1.41-a-config-that-is-set-aside.md) |
 | 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A lost data folder takes the released config and program with it | partly fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
 | 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
@@ -43,6 +45,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | A forgotten fallback stays damaged | open | [2.13](2.13-what-is-left-open.md) |
 | 2. Unknown taken for absent | The reserve for rollbacks does not work on btrfs or ZFS | open | [2.13](2.13-what-is-left-open.md) |
 | 2. Unknown taken for absent | After three rollbacks a boat reverts to the factory model, and a held boat stays on it | open |  |
+| 2. Unknown taken for absent | Another fleet's second place gives a boat its commands and its hold | fixed | [2.43](2.43-a-foreign-second-place-gives-its-commands.md) |
+| 2. Unknown taken for absent | An emptied data folder drops the kept config at the next start | open |  |
+| 2. Unknown taken for absent | A hold that ended under 0.2.0 returns after a reboot | open |  |
+| 2. Unknown taken for absent | A look back to 0.2.0 runs a version that only a summary had rolled back | open |  |
 | 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
 | 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
 | 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
@@ -54,8 +60,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | A boat that loses a label drops its config at a restart | fixed | [4.4](4.4-a-lost-label-drops-the-config.md) |
 | 4. Upgrades | An upgrade passes its trial though the boat no longer relays | open | [267](../267-counts-that-rescue-a-boat.md) |
 | 4. Upgrades | A failing config trial gets a good model blamed | fixed | [4.5](4.5-a-config-on-trial-gets-a-good-model-blamed.md) |
-| 4. Upgrades | A boat that lost a label fails every trial | open |  |
-| 4. Upgrades | Trials put off the reload of a dead detector | open |  |
+| 4. Upgrades | A boat that lost a label fails every trial | fixed |  |
+| 4. Upgrades | Trials put off the reload of a dead detector | fixed |  |
 | 4. Upgrades | A full disk is blamed on the release on trial | fixed | [4.6](4.6-a-trial-is-blamed-for-the-boats-own-fault.md) |
 | 4. Upgrades | A missing program blames the new version | fixed | [4.20](4.20-a-missing-program-blames-the-new-version.md) |
 | 4. Upgrades | Of two versions that fail in one outage, only the last is tried again | fixed | [4.9](4.9-a-second-failure-hides-the-first.md) |
@@ -63,32 +69,47 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | A boat beside shore looks back | fixed | [4.8](4.8-a-boat-beside-shore-looks-back.md) |
 | 4. Upgrades | A new track's first model runs with no stage | open | [267](../267-counts-that-rescue-a-boat.md) |
 | 4. Upgrades | A boat never steps back from a version that crashes it within a minute | open | [267](../267-counts-that-rescue-a-boat.md) |
-| 4. Upgrades | A confirmed `retry` that arrives during a failing try is lost | open |  |
+| 4. Upgrades | A confirmed `retry` that arrives during a failing try is lost | fixed | [4.30](4.30-a-retry-during-a-failing-try.md) |
 | 4. Upgrades | A rotation during a config's trial sends a false `no_model` | open |  |
-| 5. Healthy by default | Boats that boot into a release are always healthy | fixed |  |
-| 5. Healthy by default | Light haze passes canaries that have collapsed | fixed |  |
-| 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed |  |
-| 5. Healthy by default | A sick release that goes to every boat in a storm passes | partly fixed |  |
-| 5. Healthy by default | Changing weather lets a sick release pass | partly fixed |  |
-| 5. Healthy by default | After a rollback stages pass with no soak | fixed |  |
-| 5. Healthy by default | A repeated stage is healthy at once | fixed |  |
-| 5. Healthy by default | A share that has not soaked is called healthy | fixed |  |
-| 5. Healthy by default | An overdue stage passes on a mere majority | fixed |  |
-| 5. Healthy by default | A rollout begun before the first scores never watches them | fixed |  |
-| 5. Healthy by default | A health with many metrics hides the score | fixed |  |
-| 5. Healthy by default | An error message is read as a perfect score | fixed |  |
-| 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed |  |
-| 6. Evidence and its release | A quick fix is measured against the sick release | fixed |  |
-| 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed |  |
-| 6. Evidence and its release | A newer download delays a recall | open |  |
-| 6. Evidence and its release | A release that kills its canaries takes the last one with it | fixed |  |
-| 6. Evidence and its release | A rollback in poor weather recalls the fallback too | fixed |  |
-| 6. Evidence and its release | The last boat on a good version gets it recalled | fixed |  |
-| 6. Evidence and its release | The last rollout's metric recalls a good release | fixed |  |
-| 6. Evidence and its release | Ending a holdback by hand resets the drop | fixed |  |
-| 6. Evidence and its release | Held back canaries blame the next release | fixed |  |
-| 6. Evidence and its release | Canaries that hear late are compared with nobody | fixed |  |
+| 4. Upgrades | A config that knocks the detector out is tried for ever | partly fixed | [4.42](4.42-a-config-that-wedges-the-detector-is-tried-for-ever.md) |
+| 4. Upgrades | A rollback returns to a config that was left for deafness | fixed | [4.41](4.41-a-rollback-returns-to-a-release-that-was-left.md) |
+| 4. Upgrades | A stale second copy of the slots wins after a return to the old package | open | [4.43](4.43-a-stale-second-copy-of-the-slots-wins.md) |
+| 4. Upgrades | Repeated trials keep a model waiting | fixed | [4.40](4.40-repeated-trials-keep-a-model-waiting.md) |
+| 5. Healthy by default | Boats that boot into a release are always healthy | fixed | [5.1](5.1-a-boat-boots-into-a-release.md) |
+| 5. Healthy by default | Light haze passes canaries that have collapsed | fixed | [5.2](5.2-a-haze-excuses-a-collapse.md) |
+| 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed | [5.3](5.3-the-last-stage-passes-sick.md) |
+| 5. Healthy by default | A sick release that goes to every boat in a storm passes | partly fixed | [5.4](5.4-straight-to-every-boat-in-a-storm.md) |
+| 5. Healthy by default | Changing weather lets a sick release pass | partly fixed | [5.5](5.5-the-scores-meet.md) |
+| 5. Healthy by default | After a rollback stages pass with no soak | fixed | [5.6](5.6-no-soak-after-a-rollback.md) |
+| 5. Healthy by default | A repeated stage is healthy at once | fixed | [5.7](5.7-a-repeated-stage-is-healthy.md) |
+| 5. Healthy by default | A share that has not soaked is called healthy | fixed | [5.6](5.6-no-soak-after-a-rollback.md), [5.8](5.8-a-stage-passes-without-its-boats.md) |
+| 5. Healthy by default | An overdue stage passes on a mere majority | fixed | [5.8](5.8-a-stage-passes-without-its-boats.md) |
+| 5. Healthy by default | A rollout begun before the first scores never watches them | fixed | [5.9](5.9-the-score-is-not-watched.md) |
+| 5. Healthy by default | A health with many metrics hides the score | fixed | [5.10](5.10-many-metrics-hide-the-score.md) |
+| 5. Healthy by default | An error message is read as a perfect score | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
+| 5. Healthy by default | An error that ends in a percentage is a perfect score | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
+| 5. Healthy by default | A perfect score with a label recalls a good release | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
+| 5. Healthy by default | A lone metric is also judged as the score | open | [5.12](5.12-a-lone-metric-is-also-the-score.md) |
+| 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
+| 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
+| 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
+| 6. Evidence and its release | A newer download delays a recall | open | [271](../271-evidence-names-its-release.md) |
+| 6. Evidence and its release | A release that kills its canaries takes the last one with it | fixed | [6.3](6.3-silence-recalls-the-fallback.md) |
+| 6. Evidence and its release | A rollback in poor weather recalls the fallback too | fixed | [6.5](6.5-weather-recalls-the-fallback.md) |
+| 6. Evidence and its release | The last boat on a good version gets it recalled | fixed | [6.6](6.6-the-last-boat-recalls-a-version.md) |
+| 6. Evidence and its release | The last rollout's metric recalls a good release | fixed | [6.7](6.7-the-last-rollouts-metric.md) |
+| 6. Evidence and its release | Ending a holdback by hand resets the drop | fixed | [6.8](6.8-a-stage-resets-the-rules.md) |
+| 6. Evidence and its release | Held back canaries blame the next release | fixed | [6.9](6.9-held-back-canaries-blame-the-next.md) |
+| 6. Evidence and its release | Canaries that hear late are compared with nobody | fixed | [6.10](6.10-late-canaries-have-no-controls.md) |
 | 6. Evidence and its release | A sound boat is sometimes called unhealthy | open |  |
+| 6. Evidence and its release | A quick fix is measured against a sick release that reached every boat | open | [6.21](6.21-a-fix-hides-behind-a-release-for-everyone.md) |
+| 6. Evidence and its release | An earlier haze excuses a collapse | open | [6.22](6.22-an-earlier-haze-excuses-a-collapse.md) |
+| 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | open | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
+| 6. Evidence and its release | A rule that an order named is dropped by the next | open | [6.24](6.24-a-named-rule-is-dropped.md) |
+| 6. Evidence and its release | A stage passes without a pinned canary that is on hold | open | [6.25](6.25-a-held-pinned-canary-is-not-awaited.md) |
+| 6. Evidence and its release | A new metric takes its baseline on a sick release | open | [6.26](6.26-a-new-metric-has-a-sick-baseline.md) |
+| 6. Evidence and its release | A good release that begins to print a score never passes | fixed | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
+| 6. Evidence and its release | A metric that is named late stops a good rollout | open | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | open |  |
 | 7. Thin evidence | A sickness of a few boats only alerts | open |  |
 | 7. Thin evidence | Small fleets miss many sick releases | open |  |
@@ -109,9 +130,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 8. Stages as shares | A staged boat is said to be excluded | open |  |
 | 8. Stages as shares | Revoked boats fill a stage's share | open |  |
 | 8. Stages as shares | The holdback's end stages newly labelled boats | open |  |
-| 8. Stages as shares | A rotation silently voids a repeated stage | open |  |
+| 8. Stages as shares | A rotation silently voids a repeated stage | fixed | [21.5](21.5-a-rotation-voids-stages-silently.md) |
 | 8. Stages as shares | Enrolling boats stops a rollout in doubt | open |  |
-| 8. Stages as shares | A stuck last stage cannot be promoted | fixed |  |
+| 8. Stages as shares | A stuck last stage cannot be promoted | fixed | [8.1](8.1-a-stuck-last-stage.md) |
 | 8. Stages as shares | A rollout is called complete without naming who is held back | open |  |
 | 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
@@ -122,9 +143,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 9. Duties in memory | Each shore gives a boat's trouble its own id | partly fixed | [9.6](9.6-each-shore-makes-its-own-id.md) |
 | 9. Duties in memory | A new shore sends old notifications again | fixed | [9.7](9.7-a-new-shore-sends-old-notifications.md) |
 | 9. Duties in memory | Waiting notifications can be lost | fixed | [9.8](9.8-waiting-notifications-are-lost.md) |
-| 9. Duties in memory | A boat's log counts as received before it is saved | fixed |  |
-| 9. Duties in memory | A shore that is lost during `publish` uses up the number | open |  |
+| 9. Duties in memory | A boat's log counts as received before it is saved | fixed | [9.9](9.9-a-log-counts-before-it-is-saved.md) |
+| 9. Duties in memory | A shore that is lost during `publish` uses up the number | open | [275](../275-duties-come-from-the-log.md) |
 | 9. Duties in memory | Each restart of shore begins the 15 minutes of `unreverted` again | open |  |
+| 9. Duties in memory | A new outage gets an old notification's id | fixed | [9.40](9.40-a-new-outage-has-an-old-id.md) |
+| 9. Duties in memory | A new alert pauses the rollout at a shore on 0.2.0 | fixed | [9.41](9.41-a-new-alert-pauses-an-old-shore.md) |
 | 10. The order of the log | A revocation at a cut-off shore is lost | fixed | [10.1](10.1-a-late-revocation-is-lost.md), [280](../280-a-late-entry-goes-last.md) |
 | 10. The order of the log | An old second place brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
 | 10. The order of the log | A refilled etcd brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
@@ -134,7 +157,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 10. The order of the log | Shores' audit logs differ, and etcd grows without bound | partly fixed | [10.1](10.1-a-late-revocation-is-lost.md) |
 | 10. The order of the log | The audit log drops old entries, and believes the caller's name | partly fixed | [10.7](10.7-the-audit-log-forgets-and-believes.md) |
 | 10. The order of the log | A rotation keeps only so many releases and stages | open |  |
-| 10. The order of the log | A partial answer from etcd is taken for an absent key | fixed |  |
+| 10. The order of the log | A partial answer from etcd is taken for an absent key | fixed | [10.8](10.8-an-odd-reply-passes-for-an-empty-log.md) |
+| 10. The order of the log | A revocation misses a link that returns | fixed | [10.40](10.40-a-revocation-misses-a-link-that-returns.md) |
+| 10. The order of the log | During an upgrade, an old revocation ends a new token | fixed | [10.42](10.42-an-old-revocation-takes-a-new-token.md) |
+| 10. The order of the log | A fleet forgets which shores have joined | fixed | [10.41](10.41-a-fleet-forgets-who-has-joined.md) |
 | 11. Checked early, signed late | A promotion is signed after a confirmed pause | fixed | [11.1](11.1-an-order-is-signed-after-a-pause.md) |
 | 11. Checked early, signed late | A revoked token's waiting order is signed | fixed | [11.2](11.2-a-revoked-tokens-order-is-signed.md) |
 | 11. Checked early, signed late | A rollback is resent to the shore that hangs | fixed | [11.3](11.3-a-rollback-is-resent-to-the-shore-that-hangs.md) |
@@ -143,11 +169,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 11. Checked early, signed late | An entry too large for etcd stops every shore | fixed | [11.6](11.6-an-entry-too-large-for-etcd.md) |
 | 11. Checked early, signed late | A busy shore starves a far shore's pause | fixed | [11.7](11.7-a-busy-shore-starves-a-far-one.md) |
 | 11. Checked early, signed late | A hold is taken that cannot be signed | fixed | [11.8](11.8-a-hold-is-taken-that-cannot-be-signed.md) |
-| 11. Checked early, signed late | A shore that is cut off cannot pause, and refuses late | partly fixed |  |
+| 11. Checked early, signed late | A shore that is cut off cannot pause, and refuses late | partly fixed | [11.9](11.9-a-refusal-takes-13-seconds.md) |
 | 12. Stale state | One hello before a fade ends a restore | open |  |
 | 12. Stale state | A restored shore publishes by API before it meets a boat | open |  |
 | 12. Stale state | A restored shore on an empty etcd uses a number twice | open |  |
-| 12. Stale state | A reused number hides a boat on a withdrawn model | open |  |
+| 12. Stale state | A reused number hides a boat on a withdrawn model | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 12. Stale state | A shore that is restored with its release key's folder uses a number twice | open |  |
 | 12. Stale state | An export at a cut-off shore withdraws a release | open |  |
 | 12. Stale state | A stale first boat lets a rotation withdraw a release | open |  |
@@ -173,6 +199,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 13. A troubled shore | New shores on an empty etcd never take orders | fixed | [13.5](13.5-new-shores-never-take-orders.md) |
 | 13. A troubled shore | A replaced shore never gets the model after 64 releases | open |  |
 | 13. A troubled shore | A shore with two empty places cannot start | open |  |
+| 13. A troubled shore | A clock that was mended long ago ends a hold | partly fixed | [13.40](13.40-a-mended-clock-ends-later-holds.md) |
+| 13. A troubled shore | A stale shore undoes a restore's pause | fixed | [13.41](13.41-a-stale-shore-undoes-a-restore.md) |
 | 14. False all-clears | A rollback at another shore gives a false all clear | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
 | 14. False all-clears | A boat that lost a label is never unreverted | fixed | [14.2](14.2-a-boat-that-lost-its-label-is-dropped.md) |
 | 14. False all-clears | A restored shore drops a boat enrolled since the backup | partly fixed | [14.3](14.3-a-boat-that-the-roster-lacks.md) |
@@ -198,10 +226,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A recall between two scrapes never pages | fixed | [14.13](14.13-rules-that-never-page.md) |
 | 14. False all-clears | `GET /v1/releases/N/model` serves a corrupt model with 200 | fixed | [14.14](14.14-corruption-on-the-way-out.md) |
 | 14. False all-clears | A rotation voids the wider stage of a rolled-back version, and shore gives a false all-clear | fixed | [14.4](14.4-sixteen-rollbacks-hide-an-older-one.md) |
-| 14. False all-clears | `rollout wait` denies a complete rollout once its entries are archived | open |  |
+| 14. False all-clears | `rollout wait` denies a complete rollout once its entries are archived | fixed | [14.15](14.15-a-wait-forgets-an-archived-rollout.md) |
 | 14. False all-clears | A corrupt delta that `export` finds is neither logged nor repaired | fixed | [14.14](14.14-corruption-on-the-way-out.md) |
 | 14. False all-clears | The changelog does not name the fields that `status --json` lost | fixed |  |
 | 14. False all-clears | A dead etcd member raises no alert | open |  |
+| 14. False all-clears | Leaving a withdrawn version clears a boat of the next with its number | partly fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
+| 14. False all-clears | A reused number unlists a boat that runs the withdrawn model | partly fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
+| 14. False all-clears | A replacement shore drops a boat that has lost its label | open | [14.30](14.30-a-new-shore-drops-a-boat-that-lost-its-label.md) |
 | 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | open |  |
 | 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | open |  |
 | 15. The dashboard | A cut-off shore offers orders that cannot work | open |  |
@@ -212,7 +243,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 16. Backups and bundles | An API backup cannot be restored after a root rotation | fixed | [16.1](16.1-an-api-backup-after-a-root-rotation.md) |
 | 16. Backups and bundles | A backup passes a corrupt audit file | fixed | [16.2](16.2-a-backup-passes-a-corrupt-audit-file.md) |
 | 16. Backups and bundles | A backup lacks the API's certificate | fixed | [16.3](16.3-a-backup-lacks-the-apis-certificate.md) |
-| 16. Backups and bundles | An island refuses a rollback bundle after a withdrawal | open |  |
+| 16. Backups and bundles | An island refuses a rollback bundle after a withdrawal | fixed | [21.4](21.4-a-withdrawal-refuses-a-carried-rollback.md) |
 | 16. Backups and bundles | An export lacks the deltas that an island needs | open |  |
 | 16. Backups and bundles | An order that one disk alone saved is lost with it | open |  |
 | 16. Backups and bundles | The loss of shore's data folder can lose a model | open |  |
@@ -225,8 +256,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | A view token crashes shore with a duration | fixed | [17.1](17.1-a-view-token-crashes-shore.md) |
 | 17. Security | An API backup has the keys that lie in data | fixed | [17.2](17.2-an-api-backup-holds-keys.md) |
 | 17. Security | `publish` signs a private key in an archive or behind a link | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
-| 17. Security | A track's key outlives the rotation of a stolen fleet folder | open |  |
-| 17. Security | `--withdraw unstaged` spares other tracks | open |  |
+| 17. Security | A track's key outlives the rotation of a stolen fleet folder | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
+| 17. Security | `--withdraw unstaged` spares other tracks | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
 | 17. Security | A thief's stages can hide a missing rollback from a digest | open |  |
 | 17. Security | Another user can take the radio's port, and a flood blocks the API | open |  |
 | 17. Security | A boat's text reaches notifications with its markup | open |  |
@@ -240,19 +271,22 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | `publish` signs a private key in DER, unencrypted PKCS#12 or UTF-16 PEM | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
 | 17. Security | Four stalled downloads shut a token out of publishing for as long as their sockets live | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | A steady download at 8 kB/s is cut off, so `publish` fails | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
-| 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed |  |
-| 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed |  |
-| 18. `fit` and `publish` | `fit` measures its error against the base | fixed |  |
-| 18. `fit` and `publish` | `fit` rounds a renamed tensor that did not change | fixed |  |
-| 18. `fit` and `publish` | `fit` moves unchanged weights of a merged LoRA | fixed |  |
-| 18. `fit` and `publish` | `fit` does not copy a tied model within budget | fixed |  |
-| 18. `fit` and `publish` | `publish` signs truncated GGUF and NumPy files | fixed |  |
-| 18. `fit` and `publish` | A lost reply lets rolled-back weights return unasked | fixed |  |
-| 18. `fit` and `publish` | A complex tensor stops fit and publish | fixed |  |
-| 18. `fit` and `publish` | `publish` signs infinite weights, and some files that are cut short | partly fixed |  |
+| 17. Security | `publish` takes Driftnet's own program for a private key | fixed | [17.5](17.5-publish-takes-its-own-program-for-a-key.md) |
+| 17. Security | `publish` signs a key in some rare archives | open | [17.30](17.30-publish-signs-a-key-in-unusual-archives.md) |
+| 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
+| 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
+| 18. `fit` and `publish` | `fit` measures its error against the base | fixed | [18.3](18.3-the-error-is-measured-against-the-base.md) |
+| 18. `fit` and `publish` | `fit` rounds a renamed tensor that did not change | fixed | [18.4](18.4-fit-rounds-a-renamed-constant.md) |
+| 18. `fit` and `publish` | `fit` moves unchanged weights of a merged LoRA | fixed | [18.5](18.5-factors-move-frozen-weights.md) |
+| 18. `fit` and `publish` | `fit` does not copy a tied model within budget | fixed | [18.6](18.6-a-tied-model-is-not-copied.md) |
+| 18. `fit` and `publish` | `publish` signs truncated GGUF and NumPy files | fixed | [18.7](18.7-truncated-gguf-and-npy-files.md) |
+| 18. `fit` and `publish` | A lost reply lets rolled-back weights return unasked | fixed | [18.11](18.11-a-lost-reply-forgets-the-files.md) |
+| 18. `fit` and `publish` | A complex tensor stops fit and publish | fixed | [18.8](18.8-a-complex-tensor-stops-fit.md) |
+| 18. `fit` and `publish` | `publish` signs infinite weights, and some files that are cut short | partly fixed | [18.10](18.10-infinite-big-endian-and-tflite.md) |
 | 18. `fit` and `publish` | `publish` misses a fitted model's wrong base | open |  |
 | 18. `fit` and `publish` | Rolled-back weights return unasked at another shore, or after `data/` is lost | open |  |
 | 18. `fit` and `publish` | `publish` signs weights that are all NaN in quantised GGUF and three kinds of PyTorch file | open |  |
+| 18. `fit` and `publish` | A sound model with a few infinite bounds is refused | fixed | [18.14](18.14-open-bounds-are-taken-for-divergence.md) |
 | 19. The backhaul | A rollback never reaches a gateway whose link fades | open |  |
 | 19. The backhaul | A rollback waits behind forgotten manifests | open |  |
 | 19. The backhaul | An island behind a gateway never catches up | open |  |
@@ -278,20 +312,21 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | A small release falls behind a large one | partly fixed | [20.20](20.20-a-small-release-falls-behind-a-large-one.md) |
 | 21. Rotations | An upload that crosses a rotation is called published, and does not exist | open |  |
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | open |  |
-| 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | open |  |
-| 21. Rotations | A confirmed rollback at a cut-off shore lapses, though the audit log has it | open |  |
+| 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
+| 21. Rotations | A confirmed rollback at a cut-off shore lapses, though the audit log has it | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 21. Rotations | Two fleets that were made with one HSM key take each other's records | open |  |
-| 21. Rotations | The runbook's steps make a thief's version number permanent, so the fleet can never publish again | open |  |
-| 21. Rotations | After the steps for a stolen `fleet/`, the stolen copy still gets every new model | open |  |
+| 21. Rotations | The runbook's steps make a thief's version number permanent, so the fleet can never publish again | fixed | [21.2](21.2-a-rotation-keeps-a-thiefs-number.md) |
+| 21. Rotations | After the steps for a stolen `fleet/`, the stolen copy still gets every new model | fixed | [21.7](21.7-the-authorities-outlive-a-theft.md) |
 | 21. Rotations | A gateway whose clock is at 1970 hears no rollback | open |  |
-| 21. Rotations | A refused `new-shore --name` makes the next replacement shore unable to start | open |  |
-| 21. Rotations | A rotation voids a stage that was in the export, and it cannot be signed again | open |  |
-| 21. Rotations | A spoilt file of a retired key blocks `rollback`, and shore's start | open |  |
+| 21. Rotations | A refused `new-shore --name` makes the next replacement shore unable to start | fixed | [21.9](21.9-a-refused-new-shore-leaves-its-name.md) |
+| 21. Rotations | A rotation voids a stage that was in the export, and it cannot be signed again | fixed | [21.5](21.5-a-rotation-voids-stages-silently.md) |
+| 21. Rotations | A spoilt file of a retired key blocks `rollback`, and shore's start | fixed | [21.8](21.8-a-spoilt-retired-key-blocks-rollbacks.md) |
 | 21. Rotations | A restored shore says nothing of a withdrawal, and drops the boat that still runs that version | open |  |
 | 21. Rotations | After a rotation of the rollout key, an older order ends a confirmed hold | open |  |
-| 21. Rotations | A rotation silently erases a confirmed rollback, and boats run the same version and bytes again | open |  |
-| 21. Rotations | Once a label has changed, `import` refuses every bundle from before the change, rollbacks too | open |  |
+| 21. Rotations | A rotation silently erases a confirmed rollback, and boats run the same version and bytes again | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
+| 21. Rotations | Once a label has changed, `import` refuses every bundle from before the change, rollbacks too | fixed | [21.3](21.3-a-changed-label-refuses-older-bundles.md) |
 | 21. Rotations | One withdrawn delta makes `import` refuse an island's whole export, with its rollback | open |  |
+| 21. Rotations | A failed `publish` counts as withdrawn after a rotation | open | [21.20](21.20-a-failed-publish-counts-as-withdrawn.md) |
 | 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | open |  |
 | 22. The API under strain | One token's pollers shut out another token's rollback from the same address | open |  |
 | 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |
