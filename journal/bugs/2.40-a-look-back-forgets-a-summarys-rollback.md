@@ -16,4 +16,4 @@ summaries only for the default track.
 packaged program while a summary is its only proof. The second would leave a deaf boat deaf for longer.
 
 **Test.** `a_look_back_runs_a_version_that_a_summary_rolled_back`, in `verify/open-bugs/test_upgrades.py`, is expected
-to fail. It needs `--released`.
+to fail. It needs `--released`. In one of three runs it could not be set up, because the record got through.

@@ -3,6 +3,7 @@
 import os
 import subprocess
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 from harness.network import inside
 from harness.outcome import until
@@ -35,6 +36,13 @@ def _answers(name: str) -> bool:
 
 def start(*names: str, env: Mapping[str, str] | None = None) -> None:
     assert try_start(*names, env=env), {name: log(name)[-300:] for name in names if not status(name)}
+
+
+def launch(*boats: str, package: str = PROGRAM) -> None:
+    """Starts boats as their unit does, under the launcher that is beside the program."""
+    for boat in boats:
+        daemons[boat] = spawn(boat, [str(Path(package).with_name("driftnet-launcher")), package, "boat"])
+        assert _answers(boat), log(boat)[-300:]
 
 
 def kill(*names: str) -> None:

@@ -7,6 +7,7 @@ from typing import TypeVar
 T = TypeVar("T")
 UNMET_EXIT_CODE = 10
 slow_tests: set[Callable[[], None]] = set()
+tests_that_need_released: set[Callable[[], None]] = set()
 
 
 class Unmet(Exception):
@@ -23,6 +24,12 @@ def demand(is_met: object, got: str) -> None:
 def slow(test: Callable[[], None]) -> Callable[[], None]:
     """Marks a test that takes over about six minutes, or gigabytes of memory."""
     slow_tests.add(test)
+    return test
+
+
+def needs_released(test: Callable[[], None]) -> Callable[[], None]:
+    """Marks a test that also runs the program of 0.2.0."""
+    tests_that_need_released.add(test)
     return test
 
 
