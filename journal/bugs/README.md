@@ -46,9 +46,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | The reserve for rollbacks does not work on btrfs or ZFS | open | [2.13](2.13-what-is-left-open.md) |
 | 2. Unknown taken for absent | After three rollbacks a boat reverts to the factory model, and a held boat stays on it | open |  |
 | 2. Unknown taken for absent | Another fleet's second place gives a boat its commands and its hold | fixed | [2.43](2.43-a-foreign-second-place-gives-its-commands.md) |
-| 2. Unknown taken for absent | An emptied data folder drops the kept config at the next start | open |  |
-| 2. Unknown taken for absent | A hold that ended under 0.2.0 returns after a reboot | open |  |
-| 2. Unknown taken for absent | A look back to 0.2.0 runs a version that only a summary had rolled back | open |  |
+| 2. Unknown taken for absent | An emptied data folder drops the kept config at the next start | open | [2.42](2.42-an-emptied-data-folder-drops-the-kept-config.md) |
+| 2. Unknown taken for absent | A hold that ended under 0.2.0 returns after a reboot | open | [2.41](2.41-an-ended-hold-returns.md) |
+| 2. Unknown taken for absent | A look back to 0.2.0 runs a version that only a summary had rolled back | open | [2.40](2.40-a-look-back-forgets-a-summarys-rollback.md) |
 | 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
 | 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
 | 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
@@ -60,8 +60,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | A boat that loses a label drops its config at a restart | fixed | [4.4](4.4-a-lost-label-drops-the-config.md) |
 | 4. Upgrades | An upgrade passes its trial though the boat no longer relays | open | [267](../267-counts-that-rescue-a-boat.md) |
 | 4. Upgrades | A failing config trial gets a good model blamed | fixed | [4.5](4.5-a-config-on-trial-gets-a-good-model-blamed.md) |
-| 4. Upgrades | A boat that lost a label fails every trial | fixed |  |
-| 4. Upgrades | Trials put off the reload of a dead detector | fixed |  |
+| 4. Upgrades | A boat that lost a label fails every trial | fixed | [4.31](4.31-a-boat-that-lost-a-label-fails-every-trial.md) |
+| 4. Upgrades | Trials put off the reload of a dead detector | fixed | [4.32](4.32-trials-put-off-a-reload.md) |
 | 4. Upgrades | A full disk is blamed on the release on trial | fixed | [4.6](4.6-a-trial-is-blamed-for-the-boats-own-fault.md) |
 | 4. Upgrades | A missing program blames the new version | fixed | [4.20](4.20-a-missing-program-blames-the-new-version.md) |
 | 4. Upgrades | Of two versions that fail in one outage, only the last is tried again | fixed | [4.9](4.9-a-second-failure-hides-the-first.md) |
