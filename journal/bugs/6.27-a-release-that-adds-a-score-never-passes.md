@@ -9,7 +9,10 @@ stage did not pass, and extra draws took it to 87.5%. This is a regression: rele
 baseline holds a stage ([fix 5.1](5.1-a-boat-boots-into-a-release.md)). `does_without` (`verdict`, `measurements.rs`)
 lets off only a boat that has never given a score, so `flaw` (`healthy.rs`) finds a score with no baseline.
 
-**Fix.** A boat is let off an optional metric that has no baseline, if it has one for another metric of the stage. A boat
-with no baseline at all still holds the stage.
+**An attempt, which was not enough.** The test for healthy now lets a boat off an optional metric that has no baseline, if
+it has one for another metric of the stage. `a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics` fails
+without that and passes with it, on pinned canaries. But on real daemons, with boats drawn by lot, the rollout still stops
+at 87.5%, since "their scores do not rule out a drop". So the bug is open, and the lots' own demand for every metric is
+the next place to look.
 
-**Test.** `a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics`.
+**Test.** `a_release_that_adds_a_score_never_passes`, in `verify/open-bugs/test_metrics.py`, is expected to fail.
