@@ -16,4 +16,5 @@ had seen the rollback ran it. Shore and its list of releases were intact.
 
 **What a fix might be.** `import` could add every release that it takes to shore's list.
 
-**Test.** There is none.
+**Test.** `an_offline_release_after_the_export_frees_its_number`, in `verify/open-bugs/test_withdrawals.py`, is expected
+to fail, and is marked as slow. It ends at the unasked signing.

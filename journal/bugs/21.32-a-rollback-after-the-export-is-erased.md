@@ -17,4 +17,5 @@ events.
 **What a fix might be.** A station could keep a mark of each recall that a withdrawal drops, or that arrives for a
 withdrawn version, for `publish` to read.
 
-**Test.** There is none.
+**Test.** `a_rollback_after_the_export_is_erased`, in `verify/open-bugs/test_withdrawals.py`, is expected to fail, and
+is marked as slow. It ends at the unasked signing.

@@ -16,4 +16,5 @@ at the gateway whenever any shore is connected, revoked or not.
 **What a fix might be.** A gateway could close and refuse a connection to a shore that it knows to be revoked, so that
 its reports go by radio.
 
-**Test.** There is none.
+**Test.** `a_gateway_reports_to_a_revoked_shore`, in `verify/open-bugs/test_withdrawals.py`, is expected to fail, and is
+marked as slow. In its first run, the new shore had no report of the second boat either.

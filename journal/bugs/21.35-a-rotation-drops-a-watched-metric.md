@@ -16,4 +16,5 @@ percentages and boats, but not health plans.
 **What a fix might be.** That check could compare the whole stage before and after the rotation, its health plan
 included.
 
-**Test.** There is none.
+**Test.** `a_rotation_silently_drops_a_watched_metric`, in `verify/open-bugs/test_withdrawals.py`, is expected to fail,
+and is marked as slow.

@@ -17,4 +17,5 @@ operator before the import.
 **What a fix might be.** `import` could refuse a rotation that takes from shore the only rollout key that it can use,
 unless the operator confirms it.
 
-**Test.** There is none.
+**Test.** `a_spoilt_new_rollout_key_blocks_rollbacks`, in `verify/open-bugs/test_withdrawals.py`, is expected to fail,
+and is marked as slow.

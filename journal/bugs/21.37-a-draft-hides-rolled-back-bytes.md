@@ -15,4 +15,5 @@ so only the highest hash of each number is kept.
 
 **What a fix might be.** `publish` could compare the bytes with every line of the list that has the number.
 
-**Test.** There is none.
+**Test.** `a_draft_with_the_same_number_hides_rolled_back_bytes`, in `verify/open-bugs/test_withdrawals.py`, is expected
+to fail, and is marked as slow. It depends on the order of hashes, so it signs 30 drafts, and may still pass by chance.

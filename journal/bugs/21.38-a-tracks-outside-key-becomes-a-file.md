@@ -17,4 +17,5 @@ run on it.
 **What a fix might be.** `rotate` could stop and ask what to do with a track's key that it cannot find. Keeping such a
 key silently could bring 21.6 back.
 
-**Test.** There is none.
+**Test.** `a_tracks_outside_key_is_replaced_by_a_file`, in `verify/open-bugs/test_withdrawals.py`, is expected to fail,
+and is marked as slow.

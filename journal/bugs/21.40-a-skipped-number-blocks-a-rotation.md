@@ -10,9 +10,10 @@ shore's export with "the records have no version 2". It demanded `--withdraw-for
 **Cause,** from reading the code. The search for missing versions in `crates/node/src/ledger/closing.rs` ignores
 `has_withdrawn`.
 
-**Did a recent fix cause it?** Yes. It follows from the fix of 21.1, after which a withdrawn number is not used again.
-0.2.0 takes the export.
+**Did a recent fix cause it?** Yes. It most likely follows from the fix of 21.1, after which a withdrawn number is not
+used again. 0.2.0 takes the export.
 
 **What a fix might be.** That search could pass over the versions that the records show to be withdrawn.
 
-**Test.** There is none.
+**Test.** `a_skipped_number_blocks_a_later_rotation`, in `verify/open-bugs/test_withdrawals.py`, is expected to fail,
+and is marked as slow.
