@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 344, 156 are fixed, 22 are partly fixed, 143 are open, and 23 are limits that no station can avoid, or that break no promise.
+Of the 352, 156 are fixed, 22 are partly fixed, 151 are open, and 23 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md). Those of the dashboard have none.
 The files here whose names begin with a letter are about bugs from before that release.
@@ -107,7 +107,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | open | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
 | 6. Evidence and its release | A rule that an order named is dropped by the next | open | [6.24](6.24-a-named-rule-is-dropped.md) |
 | 6. Evidence and its release | A stage passes without a pinned canary that is on hold | open | [6.25](6.25-a-held-pinned-canary-is-not-awaited.md) |
-| 6. Evidence and its release | A new metric takes its baseline on a sick release | open | [6.26](6.26-a-new-metric-has-a-sick-baseline.md) |
+| 6. Evidence and its release | A new metric takes its baseline on a sick release | open | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
 | 6. Evidence and its release | A good release that begins to print a score never passes | fixed | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
 | 6. Evidence and its release | A metric that is named late stops a good rollout | open | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | open |  |
@@ -327,6 +327,14 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | Once a label has changed, `import` refuses every bundle from before the change, rollbacks too | fixed | [21.3](21.3-a-changed-label-refuses-older-bundles.md) |
 | 21. Rotations | One withdrawn delta makes `import` refuse an island's whole export, with its rollback | open |  |
 | 21. Rotations | A failed `publish` counts as withdrawn after a rotation | open | [21.20](21.20-a-failed-publish-counts-as-withdrawn.md) |
+| 21. Rotations | A release that was signed offline after a rotation's export can run again after its rollback | open | [21.31](21.31-an-offline-release-frees-its-number.md) |
+| 21. Rotations | `--withdraw unstaged` erases a rollback that came after the export | open | [21.32](21.32-a-rollback-after-the-export-is-erased.md) |
+| 21. Rotations | A gateway goes on reporting to a revoked shore | open | [21.34](21.34-a-gateway-reports-to-a-revoked-shore.md) |
+| 21. Rotations | A rotation silently undoes rules that were staged after its export | open | [21.35](21.35-a-rotation-drops-a-watched-metric.md) |
+| 21. Rotations | A spoilt copy of the new rollout key is noticed only after the rotation | open | [21.36](21.36-a-spoilt-new-rollout-key-blocks-rollbacks.md) |
+| 21. Rotations | A discarded draft hides rolled-back bytes with its number | open | [21.37](21.37-a-draft-hides-rolled-back-bytes.md) |
+| 21. Rotations | `rotate root release` replaces a track's outside key whose file was moved | open | [21.38](21.38-a-tracks-outside-key-becomes-a-file.md) |
+| 21. Rotations | A skipped number makes `rotate` refuse a complete export | open | [21.40](21.40-a-skipped-number-blocks-a-rotation.md) |
 | 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | open |  |
 | 22. The API under strain | One token's pollers shut out another token's rollback from the same address | open |  |
 | 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |
