@@ -6,6 +6,6 @@
 
 **Cause.** Each trial restarted the daemon twice, and each restart began the three minutes again.
 
-**Fix.** It had none of its own. The check's script has passed since [the changes to trials](../267-counts-that-rescue-a-boat.md) and to [the record of the detectors](../260-the-record-of-the-detectors.md), and we did not trace which of them decides it.
+**Open.** It has had no fix of its own. The check's script passed after [the changes to trials](../267-counts-that-rescue-a-boat.md), so we deleted its expected failure. That was hasty: the script shows the fault again since the later changes to repeated trials (4.40 to 4.42), and we have not traced why.
 
-**Test.** The project has none for this story yet.
+**Test.** `trials_put_off_the_reload_of_a_dead_detector` is in the history of `verify/open-bugs/test_trials.py`, and should be put back.

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 352, 156 are fixed, 22 are partly fixed, 151 are open, and 23 are limits that no station can avoid, or that break no promise.
+Of the 352, 154 are fixed, 22 are partly fixed, 153 are open, and 23 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md). Those of the dashboard have none.
 The files here whose names begin with a letter are about bugs from before that release.
@@ -61,7 +61,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | An upgrade passes its trial though the boat no longer relays | open | [267](../267-counts-that-rescue-a-boat.md) |
 | 4. Upgrades | A failing config trial gets a good model blamed | fixed | [4.5](4.5-a-config-on-trial-gets-a-good-model-blamed.md) |
 | 4. Upgrades | A boat that lost a label fails every trial | fixed | [4.31](4.31-a-boat-that-lost-a-label-fails-every-trial.md) |
-| 4. Upgrades | Trials put off the reload of a dead detector | fixed | [4.32](4.32-trials-put-off-a-reload.md) |
+| 4. Upgrades | Trials put off the reload of a dead detector | open | [4.32](4.32-trials-put-off-a-reload.md) |
 | 4. Upgrades | A full disk is blamed on the release on trial | fixed | [4.6](4.6-a-trial-is-blamed-for-the-boats-own-fault.md) |
 | 4. Upgrades | A missing program blames the new version | fixed | [4.20](4.20-a-missing-program-blames-the-new-version.md) |
 | 4. Upgrades | Of two versions that fail in one outage, only the last is tried again | fixed | [4.9](4.9-a-second-failure-hides-the-first.md) |
@@ -107,8 +107,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | open | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
 | 6. Evidence and its release | A rule that an order named is dropped by the next | open | [6.24](6.24-a-named-rule-is-dropped.md) |
 | 6. Evidence and its release | A stage passes without a pinned canary that is on hold | open | [6.25](6.25-a-held-pinned-canary-is-not-awaited.md) |
-| 6. Evidence and its release | A new metric takes its baseline on a sick release | open | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
-| 6. Evidence and its release | A good release that begins to print a score never passes | fixed | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
+| 6. Evidence and its release | A new metric takes its baseline on a sick release | open | [6.26](6.26-a-new-metric-has-a-sick-baseline.md) |
+| 6. Evidence and its release | A good release that begins to print a score never passes | open | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
 | 6. Evidence and its release | A metric that is named late stops a good rollout | open | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | open |  |
 | 7. Thin evidence | A sickness of a few boats only alerts | open |  |
