@@ -8,4 +8,4 @@
 
 **Open.** It has had no fix of its own. The check's script passed after [the changes to trials](../267-counts-that-rescue-a-boat.md), so we deleted its expected failure. That was hasty: the script shows the fault again since the later changes to repeated trials (4.40 to 4.42), and we have not traced why.
 
-**Test.** `trials_put_off_the_reload_of_a_dead_detector` is in the history of `verify/open-bugs/test_trials.py`, and should be put back.
+**Test.** `trials_put_off_the_reload_of_a_dead_detector`, in `verify/open-bugs/test_trials.py`, is back, and is expected to fail.
