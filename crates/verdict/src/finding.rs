@@ -122,6 +122,8 @@ pub struct Tally {
     pub soaked: usize,
     /// Staged boats that have fallen since they switched, or that reject the release.
     pub fallen: Vec<BoatId>,
+    /// Those of them whose fall is that their neighbours have lost them.
+    pub lost: Vec<BoatId>,
     /// Staged boats that have neither soaked nor fallen.
     pub awaited: Vec<BoatId>,
     /// Boats that are not staged, and those of them that have fallen.

@@ -96,6 +96,7 @@ impl<'a> Standings<'a> {
             awaited: ids(|it| !it.is_shown_fallen() && !it.has_soaked)
                 .chain(self.unknown.iter().map(|boat| boat.id))
                 .collect(),
+            lost: ids(|it| it.fall.is_some_and(|it| it.subject == Subject::Fault(Fault::Silence))).collect(),
             others: self.others.len(),
             others_fallen: others_fallen.map(|boat| boat.id).collect(),
             excused: self.scene.case.boats.len() - staged - self.others.len(),

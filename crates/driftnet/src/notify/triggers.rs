@@ -340,6 +340,7 @@ mod tests {
                 staged: false,
                 heard_s_ago: Some(0),
                 quiet_s: 0,
+                is_lost: false,
                 unhealthy: false,
                 baseline: None,
                 is_current: true,

@@ -24,7 +24,7 @@ pub struct Boat<'a> {
     pub labels: Option<String>,
     staged: bool,
     pub state: String,
-    /// Why the boat is stuck, by its own report.
+    /// Why the boat is stuck.
     pub why: Option<String>,
     tone: Tone,
     /// The place of `tone` in the order of worry.
@@ -71,12 +71,11 @@ impl<'a> Boat<'a> {
     fn new(view: &'a BoatView, facts: &Facts, newest: Version) -> Self {
         let (report, judgement) = (view.report.as_ref(), facts.judgement.as_ref());
         let silent = view.is_silent(facts.fleet.delivery.as_ref());
-        let unhealthy = view.unhealthy || judgement.is_some_and(|it| it.unhealthy.contains(&view.id));
         let held_percent = report.and_then(|report| match report.state {
             state if state.running == Some(newest) => Some(100),
             state => (state.newest == newest).then_some(state.held_percent),
         });
-        let state = words::state(view, unhealthy);
+        let state = words::state(view);
         Self {
             view,
             id: view.id,
@@ -94,7 +93,7 @@ impl<'a> Boat<'a> {
             daemon: diagnosis::daemon(view),
             heard_s_ago: view.heard_s_ago,
             silent,
-            unhealthy,
+            unhealthy: view.unhealthy,
             unreverted: false,
             awaited: judgement.is_some_and(|it| it.awaited.contains(&view.id)),
             running: report.and_then(|report| report.state.running),

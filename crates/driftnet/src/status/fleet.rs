@@ -41,10 +41,10 @@ impl<'a> AuditLog<'a> {
 
 impl Display for Overview<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.caveats.iter().try_for_each(|caveat| writeln!(f, "{caveat}"))?;
         self.alerts.iter().try_for_each(|alert| writeln!(f, "{alert}."))?;
         self.recall.iter().try_for_each(|recall| writeln!(f, "{recall} {}", recall.outcome))?;
         let lines = (self.unreverted.iter().map(|group| group.text.as_str()))
-            .chain(self.caveats.iter().copied())
             .chain(self.progress.as_deref())
             .chain(self.arrival.as_ref().and_then(|arrival| arrival.forecast.as_deref()))
             .chain(self.verdict.as_deref());

@@ -12,6 +12,8 @@ use super::{
     words,
 };
 
+const LAST_KNOWN: &str = "As this shore last knew it: ";
+
 #[derive(Serialize)]
 pub struct Headline<'a> {
     pub(super) version: Version,
@@ -40,7 +42,7 @@ pub fn subject<'a>(facts: &Facts<'a>) -> &'a ReleaseStatus {
     let in_trouble = trial.filter(|_| facts.judgement.as_ref().is_some_and(|it| it.is_trouble()));
     let wanted = [
         in_trouble.map(|trial| trial.version),
-        facts.fleet.rollout.as_ref().map(|rollout| rollout.version),
+        facts.rollout().map(|rollout| rollout.version),
         trial.filter(|trial| trial.percent < 100.0).map(|trial| trial.version),
     ];
     // After a recall, no boat goes back to a version that was never staged.
@@ -60,8 +62,14 @@ pub fn is_fallback(facts: &Facts, version: Version) -> bool {
         && facts.fleet.rollout_of(version).is_none()
 }
 
-pub fn progress(fleet: &FleetView) -> Option<String> {
-    let Some(Rollout { version, plan, paused, .. }) = &fleet.rollout else {
+pub fn progress(facts: &Facts) -> Option<String> {
+    let as_of = if super::overview::may_be_old(facts.fleet) { LAST_KNOWN } else { "" };
+    logged_progress(facts).map(|text| format!("{as_of}{text}"))
+}
+
+fn logged_progress(facts: &Facts) -> Option<String> {
+    let fleet = facts.fleet;
+    let Some(Rollout { version, plan, paused, .. }) = facts.rollout() else {
         let trial = fleet.trial.as_ref().filter(|trial| is_complete(fleet, trial.version))?;
         let held = match trial.held_back.len() {
             0 => String::new(),
@@ -102,7 +110,12 @@ impl<'a> Headline<'a> {
         percents.retain(|&percent| percent > 0.0 && version != Version::FACTORY);
         percents.sort_by(f64::total_cmp);
         percents.dedup();
-        let (tone, word, detail) = standing(facts, release);
+        let (tone, word, detail) = match standing(facts, release) {
+            (tone, word, _) if tone != Tone::Trouble && super::overview::may_be_old(fleet) => {
+                (Tone::Warning, "May be old", format!("{LAST_KNOWN}{word}."))
+            }
+            standing => standing,
+        };
         Self {
             version,
             title: format!("{title} {version}"),

@@ -1,6 +1,8 @@
 //! The orders that make sense now, each with the question that confirms it. The dashboard shows them as buttons, and
 //! sends `order` back as it is.
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
 use driftnet_release::verdict::cohort_size;
@@ -15,6 +17,7 @@ use super::{
 
 #[derive(Serialize)]
 pub struct Offer {
+    version: Version,
     label: String,
     tone: Option<Tone>,
     question: String,
@@ -24,22 +27,21 @@ pub struct Offer {
 
 pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
     let mut offers = Vec::new();
-    if let Some(rollout) = &facts.fleet.rollout {
+    let is_current = !super::overview::may_be_old(facts.fleet);
+    if let Some(rollout) = facts.rollout().filter(|_| is_current || facts.fleet.shores.is_empty()) {
         let staged = facts.live_release(rollout.version).map_or(0.0, |release| release.staged_percent);
         let next = rollout.plan.stages.iter().copied().find(|&percent| percent > staged);
         offers.push(if rollout.paused { resume(rollout, staged, next) } else { pause(rollout.version) });
-        offers
-            .extend(next.filter(|_| facts.fleet.recovered).map(|next| promote(facts, rollout.version, next)));
+        let next = next.filter(|_| is_current && facts.fleet.recovered);
+        offers.extend(next.map(|next| promote(facts, rollout.version, next)));
     }
-    offers.extend(rollbacks(facts, subject.version));
-    for offer in &mut offers {
-        offer.question = words::on_track(facts.fleet.track, &offer.question);
-    }
+    offers.extend(rollbacks(facts, subject.version, is_current));
     offers
 }
 
 fn pause(version: Version) -> Offer {
     Offer {
+        version,
         label: "Pause".into(),
         tone: None,
         question: format!("Pause the rollout of version {version}?"),
@@ -58,6 +60,7 @@ fn resume(rollout: &Rollout, staged: f64, next: Option<f64>) -> Offer {
         Some(_) => "Shore signs the next stage as soon as this one is healthy.".into(),
     };
     Offer {
+        version: rollout.version,
         label: "Resume".into(),
         tone: None,
         question: format!("Resume the rollout of version {}?", rollout.version),
@@ -73,6 +76,7 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
     let verdict =
         facts.fleet.trial_of(version).and_then(|trial| trial.finding.as_ref()).map(|finding| finding.verdict);
     Offer {
+        version,
         label: format!("Promote to {percent}%"),
         tone: None,
         question: format!("Promote version {version} to {percent}%?"),
@@ -81,26 +85,36 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
     }
 }
 
-/// Every version that the operator is advised to roll back has a red button, and no other has one meanwhile.
-fn rollbacks(facts: &Facts, subject: Version) -> Vec<Offer> {
+/// Every live version that boats run has a button. It is red if the operator is advised to roll that version back, or else
+/// if the version is the one on its way. A red button for any other would be taken for that one's.
+fn rollbacks(facts: &Facts, subject: Version, is_current: bool) -> Vec<Offer> {
     let on_trial = facts.fleet.trial.as_ref().map(|trial| trial.version);
     let judged = on_trial.filter(|_| facts.judgement.as_ref().is_some_and(|it| it.is_trouble()));
-    let suspects: Vec<_> = facts.fleet.alerts.iter().filter_map(suspect).chain(judged).collect();
-    // After a recall, a button for the fallback would be taken for the recalled version's.
-    let others = on_trial.into_iter().chain([subject]).filter(|&version| !is_fallback(facts, version));
-    let mut versions: Vec<_> =
-        suspects.iter().copied().chain(others).filter(|&it| it != Version::FACTORY).collect();
-    versions.sort_by_key(|version| (!suspects.contains(version), *version));
+    let mut red: BTreeSet<_> = facts.fleet.alerts.iter().filter_map(suspect).chain(judged).collect();
+    if red.is_empty() && is_current && !is_fallback(facts, subject) {
+        red.insert(subject);
+    }
+    let running = || facts.fleet.boats.iter().filter_map(|boat| boat.report.as_ref()?.state.running);
+    let mut versions = Vec::from_iter(red.iter().copied().chain(on_trial).chain([subject]).chain(running()));
+    versions.sort_by_key(|version| (!red.contains(version), Reverse(*version)));
     versions.dedup();
-    let offer = |version| Offer {
-        label: format!("Roll back {version}"),
-        tone: (suspects.is_empty() || suspects.contains(&version)).then_some(Tone::Trouble),
-        question: format!("Roll back version {version}, for good?"),
-        consequence: format!(
-            "Each boat that runs version {version} returns to its last good version as it hears of this. \
-             Boats on other versions stay on them. It cannot be undone."
-        ),
-        order: Order::Abort(version),
+    versions.retain(|&it| it != Version::FACTORY && facts.live_release(it).is_some());
+    let offer = |version| {
+        let recalled = facts.recall.as_ref().filter(|it| it.falls_back_to(version));
+        let recalled = recalled.map(|it| format!("Version {} is rolled back already. ", it.version));
+        Offer {
+            version,
+            label: format!("Roll back {version}"),
+            tone: red.contains(&version).then_some(Tone::Trouble),
+            question: format!("Roll back version {version}, for good?"),
+            consequence: format!(
+                "{}{}Each boat that runs version {version} returns to its last good version as it hears of this. \
+                 Boats on other versions stay on them. It cannot be undone.",
+                if is_current { "" } else { "What this shore shows may be old. " },
+                recalled.unwrap_or_default(),
+            ),
+            order: Order::Abort(version),
+        }
     };
     versions.into_iter().map(offer).collect()
 }

@@ -3,7 +3,7 @@
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
-use driftnet_shore::FleetView;
+use driftnet_shore::{FleetView, Rollout};
 use serde::Serialize;
 
 use super::{
@@ -22,7 +22,9 @@ use super::{
 pub struct Overview<'a> {
     pub alerts: Vec<String>,
     /// Reasons not to take the rest for the whole truth.
-    pub caveats: Vec<&'static str>,
+    pub caveats: Vec<String>,
+    /// Shore may lack later orders, so the rest is only what it last knew.
+    pub may_be_old: bool,
     /// One sentence for each of several shores, and one for any gateways.
     pub shores: Vec<String>,
     /// Sentences on shore's holds, and on the logs that it awaits.
@@ -84,6 +86,11 @@ impl<'a> Facts<'a> {
         self.live().next().map_or(Version::FACTORY, |release| release.version)
     }
 
+    /// A rollback ends a rollout as soon as it is signed, and the log may say so much later.
+    pub fn rollout(&self) -> Option<&'a Rollout> {
+        self.fleet.rollout.as_ref().filter(|it| self.live_release(it.version).is_some())
+    }
+
     pub fn judgement_of(&self, version: Version) -> Option<&Judgement<'a>> {
         self.fleet.trial_of(version).and(self.judgement.as_ref())
     }
@@ -100,10 +107,11 @@ impl<'a> Overview<'a> {
         Self {
             alerts: fleet.alerts.iter().map(words::alert).collect(),
             caveats: caveats(fleet),
+            may_be_old: may_be_old(fleet),
             shores: super::shores::lines(fleet),
             instructions: super::instructions::lines(fleet),
             headline: Headline::new(&facts, subject),
-            progress: headline::progress(fleet),
+            progress: headline::progress(&facts),
             verdict,
             offers: offers::all(&facts, subject),
             arrival: Arrival::new(&facts, &boats),
@@ -118,10 +126,14 @@ impl<'a> Overview<'a> {
     }
 }
 
-fn caveats(fleet: &FleetView) -> Vec<&'static str> {
+pub fn may_be_old(fleet: &FleetView) -> bool {
+    fleet.restored || fleet.shores.first().is_some_and(|here| here.log_error.is_some())
+}
+
+fn caveats(fleet: &FleetView) -> Vec<String> {
     let all = [
         (fleet.restored, "Shore was restored or replaced, and may lack later releases and rollbacks."),
         (!fleet.recovered, "Until it has compared records with a boat, shore signs only rollbacks."),
     ];
-    all.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
+    all.into_iter().filter_map(|(applies, text)| applies.then_some(text.into())).collect()
 }

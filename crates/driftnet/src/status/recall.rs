@@ -19,7 +19,8 @@ use super::{
 #[derive(Serialize)]
 pub struct Recall {
     pub version: Version,
-    unix_s: u64,
+    /// `None` until the log has an entry for it.
+    unix_s: Option<u64>,
     description: Description,
     /// Who rolled it back, and on what grounds.
     why: String,
@@ -48,16 +49,40 @@ impl Recall {
     /// The newest rollback, until a newer version is staged after it, or that version's rollout is begun.
     pub fn latest(fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Self> {
         let forbidden = forbidden(fleet, releases);
-        let newest = fleet.history.rollbacks.iter().rfind(|it| forbidden.contains(&it.entry.version))?;
-        let recall = Self::of(fleet, newest.entry.version).filter(|_| !newest.has_moved_on)?;
+        let logged = || {
+            let newest = fleet.history.rollbacks.iter().rfind(|it| forbidden.contains(&it.entry.version))?;
+            Self::of(fleet, newest.entry.version).filter(|_| !newest.has_moved_on)
+        };
+        let recall = Self::unlogged(fleet, releases).or_else(logged)?;
         let release = releases.iter().find(|release| release.version == recall.version);
         Some(Self { description: release.map(|it| it.description.clone()).unwrap_or_default(), ..recall })
     }
 
+    /// A signed rollback comes by radio too, so it can be far ahead of the log.
+    fn unlogged(fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Self> {
+        let is_awaited = |version| super::overview::may_be_old(fleet) || fleet.rollout_of(version).is_some();
+        let newest = releases.iter().take_while(|it| it.rolled_back || it.staged_percent == 0.0);
+        let mut versions = newest.filter(|it| it.rolled_back).map(|it| it.version);
+        let version = versions.find(|&it| is_awaited(it) && rollback_of(fleet, it).is_none())?;
+        Some(Self::bare(fleet, version, true))
+    }
+
     pub fn of(fleet: &FleetView, version: Version) -> Option<Self> {
-        let PastRollback { entry: rollback, verdict, reached, staged_since, .. } =
-            rollback_of(fleet, version)?;
-        let (judged, was_staged) = (verdict.as_ref().and_then(|it| Logged::of(&it.action)), *reached > 0.0);
+        let PastRollback { entry, verdict, reached, staged_since, .. } = rollback_of(fleet, version)?;
+        let bare = Self::bare(fleet, version, *reached > 0.0);
+        let age = words::span(fleet.unix_s.saturating_sub(entry.unix_s));
+        Some(Self {
+            unix_s: Some(entry.unix_s),
+            why: why(entry, verdict.as_ref().and_then(|it| Logged::of(&it.action))),
+            scores: verdict::series(&entry.scores),
+            outcome: format!("That was {age} ago. {}", bare.outcome),
+            staged_since: staged_since.iter().copied().collect(),
+            ..bare
+        })
+    }
+
+    /// All that can be said without the log.
+    fn bare(fleet: &FleetView, version: Version, was_staged: bool) -> Self {
         let not_reverted: Vec<_> = unreverted::boats(fleet, version).map(|boat| boat.id).collect();
         let answers = match not_reverted.len() {
             0 if fleet.alerts.contains(&Alert::UnknownBoats) => {
@@ -74,20 +99,18 @@ impl Recall {
                 words::names(names.iter().map(String::as_str))
             ),
         };
-        Some(Self {
+        Self {
             version,
-            unix_s: rollback.unix_s,
+            unix_s: None,
             description: Description::default(),
-            why: why(rollback, judged),
-            scores: verdict::series(&rollback.scores),
+            why: "This shore has the signed rollback, but its log does not yet say who gave it, or why."
+                .into(),
+            scores: Vec::new(),
             not_reverted,
-            outcome: format!(
-                "That was {} ago. {answers}.{revoked}",
-                words::span(fleet.unix_s.saturating_sub(rollback.unix_s))
-            ),
+            outcome: format!("{answers}.{revoked}"),
             was_staged,
-            staged_since: staged_since.iter().copied().collect(),
-        })
+            staged_since: Vec::new(),
+        }
     }
 
     /// Whether the rollback may have sent boats back to this version. One that was staged since is on its way forward.

@@ -14,9 +14,10 @@ pub fn lines(fleet: &FleetView) -> Vec<String> {
 }
 
 fn line(shore: &ShoreView) -> String {
-    let name = format!("{}{}", shore.name, if shore.is_here { " (this one)" } else { "" });
+    let name = if shore.name == "shore" { "The first shore".into() } else { format!("Shore {}", shore.name) };
+    let name = name + if shore.is_here { " (this one)" } else { "" };
     if let Some(seconds) = shore.unreachable_s {
-        return format!("Shore {name} has been out of reach for {}.", words::span(seconds));
+        return format!("{name} has been out of reach for {}.", words::span(seconds));
     }
     let state = match (&shore.log_error, shore.trouble) {
         (Some(why), _) => format!("{} ({why})", trouble(Trouble::NoMajority)),
@@ -24,7 +25,7 @@ fn line(shore: &ShoreView) -> String {
         (None, None) => if shore.leads { "leads" } else { "follows" }.into(),
     };
     let newest = shore.holds.first().map_or("no release".into(), |version| format!("version {version}"));
-    format!("Shore {name} {state}, and holds {newest}.")
+    format!("{name} {state}, and holds {newest}.")
 }
 
 pub fn trouble(trouble: Trouble) -> &'static str {

@@ -15,7 +15,6 @@ pub struct Judgement<'a> {
     pub grounds: String,
     /// How many boats have soaked, of how many that are staged.
     pub soaked: (usize, usize),
-    pub unhealthy: &'a [BoatId],
     pub awaited: &'a [BoatId],
     /// The two groups that are compared, under their names in the metrics.
     pub groups: [(&'static str, Group); 2],
@@ -48,7 +47,6 @@ impl<'a> Judgement<'a> {
             summary: summary(finding),
             grounds: grounds(finding),
             soaked: (evidence.soaked, evidence.included),
-            unhealthy: &evidence.unhealthy,
             awaited: &evidence.awaited,
             groups: [("staged", evidence.staged), ("others", evidence.others)],
             metric,

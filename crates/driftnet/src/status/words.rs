@@ -25,13 +25,10 @@ pub fn on_track(track: TrackName, text: &str) -> String {
     if track.is_default() { text.into() } else { format!("Track {track}: {text}") }
 }
 
+/// The action, followed by the name of whoever ordered it.
 pub fn entry(entry: &Entry) -> String {
-    signed(&action(&entry.action), entry)
-}
-
-/// The text, followed by the name of whoever ordered the entry.
-pub fn signed(text: &str, entry: &Entry) -> String {
-    entry.who.as_ref().map_or(text.into(), |who| format!("{text} ({})", escape_bidi(who)))
+    let who = entry.who.as_ref().map(|who| format!(" ({})", escape_bidi(who)));
+    action(&entry.action) + &who.unwrap_or_default()
 }
 
 pub fn action(action: &AuditAction) -> String {
@@ -185,7 +182,7 @@ pub fn verdict(finding: &Finding) -> String {
     Judgement::of(finding).summary
 }
 
-pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
+pub fn state(boat: &BoatView) -> String {
     let report = match (boat.no_fallback, &boat.report) {
         (Some(Waiting::Stopped), _) => return unconfirmed(Some(Stop::Confirmed)).into(),
         (Some(_), _) => return unconfirmed(Some(Stop::Failed)).into(),
@@ -208,7 +205,7 @@ pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
         Some(Waiting::Stopped) => return unconfirmed(Some(Stop::Confirmed)).into(),
         Some(Waiting::StopFailed) => return unconfirmed(Some(Stop::Failed)).into(),
     };
-    let health = if is_unhealthy { ", unhealthy" } else { "" };
+    let health = if boat.unhealthy { ", unhealthy" } else { "" };
     let runs = running.map_or(unconfirmed(None).into(), |version| format!("runs {version}"));
     let is_unconfirmed = running.is_some() && report.diagnosis.no_activate;
     let caveat = if is_unconfirmed { format!("; {NO_ACTIVATE}") } else { String::new() };

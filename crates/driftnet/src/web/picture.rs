@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftnet_node::{Coordinates, ReleaseStatus, Status};
-use driftnet_release::{TrackName, Version};
+use driftnet_release::{TrackName, Version, escape_bidi};
 use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
@@ -35,6 +35,7 @@ struct Line {
     version: Version,
     label: Option<String>,
     text: String,
+    who: Option<String>,
     detail: Option<String>,
 }
 
@@ -69,7 +70,6 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &
 }
 
 impl Line {
-    /// Only shore's own words are split into sentences. The operator's name is added afterwards.
     fn new(entry: &Entry, releases: &[ReleaseStatus]) -> Self {
         let action = words::action(&entry.action);
         let (first, detail) =
@@ -78,7 +78,8 @@ impl Line {
             unix_s: entry.unix_s,
             version: entry.version,
             label: words::label(releases, entry.version),
-            text: words::signed(first, entry),
+            text: first.into(),
+            who: entry.who.as_deref().map(escape_bidi),
             detail: detail.map(String::from),
         }
     }

@@ -36,8 +36,10 @@ fn home_that_trusts_shore(harbour: &Harbour) -> PathBuf {
 impl<'a> Browser<'a> {
     /// Opens the address that `driftnet dashboard` prints.
     pub fn open(harbour: &'a Harbour) -> Option<Self> {
-        Self::open_at(harbour, harbour.at_shore("dashboard").trim())
-            .inspect(|page| page.wait_for("#link", "Live"))
+        let page = Self::open_at(harbour, harbour.at_shore("dashboard").trim())?;
+        page.wait_for("#link", "Live");
+        page.run("document.querySelector('#operator').value = 'tester'");
+        Some(page)
     }
 
     /// `None` if there is no Chromium, which CI must have.

@@ -368,8 +368,10 @@ fn the_metrics_and_the_dashboard_show_the_shores() {
     coast.harbour.stop("shore-west", Signal::KILL);
     coast.stop_etcd();
     wait_for(&coast, ["shores_reachable 1", "shore_has_majority 0"]);
-    let Some(page) = Browser::open(&coast.harbour) else { return };
+    let link = coast.harbour.at_shore("dashboard");
+    let Some(page) = Browser::open_at(&coast.harbour, link.trim()) else { return };
     page.wait_for("#headline", "Shore shore-west has been out of reach");
+    assert!(page.text("#headline").contains("The first shore (this one) reaches no majority"));
 }
 
 #[test]

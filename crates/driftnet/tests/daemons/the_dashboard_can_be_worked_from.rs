@@ -214,3 +214,50 @@ fn an_order_can_be_given_by_keyboard_under_a_name_with_a_full_stop() {
     page.wait_for("#audit", "Rollout paused (J. Smith, on the dashboard)");
     assert_eq!(page.run("document.activeElement.textContent"), "Resume");
 }
+
+#[test]
+fn the_version_that_boats_went_back_to_has_a_plain_button() {
+    let harbour = Harbour::running(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    [2, 3].into_iter().for_each(|version| harbour.release(version));
+    harbour.at_shore("rollback 3");
+    page.wait_for("#headline", "Back on version 2");
+    assert_eq!([page.text("#orders button"), page.text("#orders button.trouble")], ["Roll back 2", ""]);
+    page.press("#orders button", "Roll back 2");
+    page.press("dialog button", "Roll back 2");
+    harbour.wait_for("auk", "heard_rollback", 2);
+}
+
+#[test]
+fn an_order_needs_a_name_and_its_outcome_is_dated_and_goes_with_its_rollout() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 50,100");
+    page.press("#orders button", "Pause");
+    page.type_into("#operator", "  ");
+    page.press_enter();
+    assert!(page.text("dialog").contains("Pause the rollout") && page.text("#outcomes").is_empty());
+    page.type_into("#operator", "`x`");
+    page.press_enter();
+    page.wait_for("#outcomes", ", version 2. Pause: Done");
+    page.wait_for("#audit", "Rollout paused (`x`, on the dashboard)");
+
+    harbour.publish(3);
+    harbour.at_shore("rollout 3 --stages 50,100");
+    page.wait_for("#headline", "Version 3");
+    page.run("{ const now = Date.now; Date.now = () => now() + 60_000; }");
+    harbour.wait_until("the outcome has gone", || page.text("#outcomes").is_empty());
+}
+
+#[test]
+fn a_long_name_and_a_command_can_be_read() {
+    let harbour = Harbour::running(&["northern-fulmar-of-the-minch-12"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    page.wait_for("tbody", "Runs 1");
+    let fits = "((it) => it.scrollWidth <= it.clientWidth)(document.querySelector('td'))";
+    assert_eq!(page.run(fits), true);
+    page.pretend(|fleet| fleet.alerts.push(Alert::TokensSuspended));
+    assert_eq!(page.text("#notices code"), "driftnet token list,driftnet token confirm");
+    assert!(!page.text("body").contains('`'));
+}

@@ -1,8 +1,9 @@
 //! What the page shows is so, and an order from it is for what it showed.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use driftnet_shore::{Doubt, FleetView, Verdict};
+use rustix::process::Signal;
 
 use crate::{browser::Browser, harbour::Harbour};
 
@@ -149,4 +150,42 @@ fn a_large_fleets_totals_are_fetched_more_often_than_its_rows() {
     page.wait_for("#matches", "1 of 20,000");
     harbour.publish(3);
     page.wait_for("#audit", "v3");
+}
+
+#[test]
+fn a_staged_boat_that_falls_silent_is_called_silent() {
+    let boats = ["auk", "brant", "coot"];
+    let mut harbour = Harbour::new(&boats);
+    let all = ["shore", "auk", "brant", "coot"];
+    for station in all {
+        let others = all.iter().filter(|it| **it != station).map(|it| harbour.address(it).to_string());
+        let (own, others) = (harbour.address(station), Vec::from_iter(others));
+        let detector =
+            if station == "shore" { "" } else { "[detector]\nhealth = 'echo 0.95'\nhealth_every = '1s'" };
+        harbour.configure_radio(
+            station,
+            &format!("kind = 'links'\nbind = '{own}'\nneighbours = {others:?}\n{detector}"),
+        );
+    }
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 30,100 --soak 30s --gate --pin coot");
+    let Some(page) = Browser::open(&harbour) else { return };
+    page.wait_for("#totals", "1 run version 2");
+    harbour.signal("coot", Signal::TERM);
+    // No boat counts as lost any sooner.
+    thread::sleep(Duration::from_secs(120));
+    page.wait_for("#health", "Staged: 1 of 1");
+    assert!(page.text("#totals").contains("0 unhealthy"), "{}", page.text("#boats"));
+    page.wait_for("#troubles", "coot silent for");
+    assert!(page.text("#totals").contains("1 out of contact") && !page.text("tbody").contains("unhealthy"));
+}
+
+#[test]
+fn an_unknown_track_is_not_blamed_on_shore() {
+    let harbour = Harbour::running(&["auk"]);
+    let link = harbour.at_shore("dashboard").trim().replace('#', "?track=sonar#");
+    let Some(page) = Browser::open_at(&harbour, &link) else { return };
+    page.wait_for("#link", "sonar");
+    assert!(page.text("#orders").contains("sonar") && !page.text("body").contains("does not answer"));
 }

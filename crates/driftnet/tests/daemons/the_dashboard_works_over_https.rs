@@ -60,9 +60,37 @@ fn each_track_has_a_tab_and_an_order_there_is_for_that_track_alone() {
     page.follow("#tracks a:first-child");
     page.wait_for("#tracks [aria-current] b", "default");
     assert_eq!(page.text("#recall"), "");
+    page.press("#orders button", "Roll back 2");
+    assert!(page.text("dialog").contains("Track default: Roll back version 2"));
     let status = harbour.status("shore");
     assert_eq!(
         [&status, &status["tracks"]["sonar"]].map(|it| it["releases"][0]["rolled_back"].clone()),
         [false, true]
     );
+}
+
+#[test]
+fn a_person_can_sign_out_and_change_the_token() {
+    let harbour = Harbour::with_api(&["auk"]);
+    let (viewer, ana) = (harbour.holder("viewer", "view"), harbour.holder("ana", "release"));
+    let link = format!("https://{HOST_NAME}/#{}", viewer.token);
+    let Some(page) = Browser::open_at(&harbour, &link) else { return };
+    page.wait_for("#link", "View only");
+    assert_eq!(page.text("header button"), "Sign out");
+    page.press("header button", "Sign out");
+    assert!(page.text("main").is_empty() && page.run("sessionStorage.length") == 0);
+    sign_in(&page, &ana.token);
+    page.wait_for("#link", "Live");
+}
+
+#[test]
+fn a_revoked_token_is_called_revoked_on_loopback_too() {
+    let harbour = Harbour::with_api(&["auk"]);
+    let address = harbour.at_shore("dashboard");
+    let link = format!("{}#{}", address.split_once('#').unwrap().0, harbour.holder("ana", "release").token);
+    let Some(page) = Browser::open_at(&harbour, &link) else { return };
+    page.wait_for("#link", "Live");
+    harbour.at_shore("token revoke ana");
+    page.wait_for("#link", "View only");
+    assert!(page.text("#orders").contains("has been revoked"));
 }

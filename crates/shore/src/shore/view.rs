@@ -18,7 +18,8 @@ impl Shore {
         let on_trial = ledger.on_trial();
         let first_stage =
             on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
-        let fallen = self.judging.fallen();
+        let lost = self.judging.lost();
+        let fallen = &self.judging.fallen() - &lost;
         let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
         let orders = self.state.instructions.holds(self.track, self.verdict_clock().0);
         let (forbidden, trust) = (self.forbidden(), ledger.trust());
@@ -46,6 +47,7 @@ impl Shore {
                 rolled_back_stages: reverts.exposed_to,
                 has_left: reverts.has_left,
                 quiet_s: silence.unwrap_or(now - self.started).as_secs(),
+                is_lost: lost.contains(&id),
                 unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
                 baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
                 no_fallback,

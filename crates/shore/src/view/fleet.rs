@@ -120,6 +120,9 @@ pub struct BoatView {
     pub has_left: Vec<Version>,
     /// `heard_s_ago`, or with no report the time since shore started.
     pub quiet_s: u64,
+    /// Whether it is staged, and its neighbours say that it has fallen silent.
+    #[serde(default)]
+    pub is_lost: bool,
     /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
     /// The boat's score before the first stage of the version on trial.
@@ -144,7 +147,7 @@ impl BoatView {
 
     /// Whether the boat is out of contact.
     pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
-        delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
+        self.is_lost || delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
     }
 }
 
@@ -188,6 +191,7 @@ mod tests {
             report: None,
             heard_s_ago: Some(quiet_s),
             quiet_s,
+            is_lost: false,
             unhealthy: false,
             baseline: None,
             is_current: true,

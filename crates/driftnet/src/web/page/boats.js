@@ -1,6 +1,6 @@
 // The table of boats. Only the rows in view exist, so a thousand cost no more than twenty.
 
-import { $, bar, count, dot, el, fill, score, sentence, span } from "./common.js";
+import { $, bar, count, dot, el, fill, prose, score, sentence, span } from "./common.js";
 
 /** As in style.css. */
 const ROW_PX = 28;
@@ -10,7 +10,7 @@ const TROUBLES_NAMED = 8;
 
 const COLUMNS = [
   { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(boat.tone), boat.name, boat.labels && el("span.faint", ` ${boat.labels}`)] },
-  { name: "State", key: (boat) => boat.rank, cell: (boat) => sentence(boat.state) },
+  { name: "State", key: (boat) => boat.rank, cell: (boat) => prose(sentence(boat.state)) },
   { name: "Holds", key: (boat) => boat.held_percent ?? -1, cell: (boat) => (boat.held_percent == null ? "–" : bar(boat.held_percent / 100, "holding")) },
   { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
@@ -69,12 +69,14 @@ function showRows() {
     row.style.height = `${length * ROW_PX}px`;
     return row;
   };
-  const row = (boat) => Object.assign(el("tr", COLUMNS.map(({ cell }) => el("td", cell(boat)))), { title: boat.state });
+  const titled = (cell) => Object.assign(cell, { title: cell.textContent });
+  const row = (boat) => el("tr", COLUMNS.map(({ cell }) => titled(el("td", cell(boat)))));
   fill($("tbody"), gap(first), shown.map(row), gap(rows.length - first - shown.length));
 }
 
 export function showBoats(latest) {
   fleet = latest;
+  $("table").style.setProperty("--longest-name", fleet.boats.reduce((most, { name }) => Math.max(most, name.length), 0));
   arrange();
 }
 

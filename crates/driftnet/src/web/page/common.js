@@ -6,7 +6,7 @@ const track = new URLSearchParams(location.search).get("track");
 /** The query that names this page's track in a request. */
 export const TRACK_QUERY = track ? `?${new URLSearchParams({ track })}` : "";
 
-const present = (children) => children.flat().filter((child) => child || child === 0);
+const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
 
 /** `el("p.faint", "text", child)`. Children that are null or false are left out. */
 export function el(name, ...children) {
@@ -27,6 +27,9 @@ export function fill(parent, ...children) {
   parent.replaceChildren(...nodes);
   if (focused >= 0) (buttons()[focused] ?? parent).focus({ preventScroll: true });
 }
+
+/** Shore's own words, in which a command stands between backticks. Never use it for what a person or a boat has written. */
+export const prose = (text) => text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? el("code", part) : part));
 
 export const title = (text, ...rest) => el("div.title", el("h2", text), ...rest);
 export const dot = (tone) => el(`span.dot.${tone}`);

@@ -2,13 +2,13 @@
 // one says, and which orders are on offer.
 
 import { showBoats } from "./boats.js";
-import { $, TIME, TRACK_QUERY, count, dot, el, fill, sentence, span } from "./common.js";
+import { $, TIME, TRACK_QUERY, count, dot, el, fill, prose, sentence, span } from "./common.js";
 import { showDelivery } from "./delivery.js";
 import { showMap } from "./map.js";
-import { showOffers, withdrawOffers } from "./orders.js";
+import { dropOldOutcomes, showOffers, withdrawOffers } from "./orders.js";
 import { showRecall } from "./recall.js";
 import { showHealth, showRollout } from "./rollout.js";
-import { askForToken, credentials, isNamed, noteRefusal, wasRefused } from "./token.js";
+import { askForToken, credentials, noteRefusal, refusalOfToken } from "./token.js";
 
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 5000;
@@ -27,7 +27,8 @@ function showTotals({ totals }) {
 /** Each track is a page of its own, so an open question can never pass from one track to another. */
 function showTracks({ track, tracks }) {
   const tab = ({ name, tone, text }) => {
-    const link = Object.assign(el("a", dot(tone), el("b", name), el("span.faint", text)), { href: `?track=${name}`, title: text });
+    const link = Object.assign(el("a", dot(tone), el("b", name), el("span.faint", prose(text))), { href: `?track=${name}` });
+    link.title = link.lastChild.textContent;
     if (name === track) link.setAttribute("aria-current", "page");
     return link;
   };
@@ -36,8 +37,9 @@ function showTracks({ track, tracks }) {
 }
 
 function showAudit({ audit }) {
-  const line = ({ unix_s, version, label, text, detail }) => {
-    const what = el("div", el("b", `v${version} `), label && [el("bdi.faint", label), " "], sentence(text), detail && el("p.faint", detail));
+  const line = ({ unix_s, version, label, text, who, detail }) => {
+    const release = [el("b", `v${version} `), label && [el("bdi.faint", label), " "]];
+    const what = el("div", release, prose(sentence(text)), who && ` (${who})`, detail && el("p.faint", prose(detail)));
     return el("li", el("time.faint", TIME.format(1000 * unix_s)), what);
   };
   fill($("#audit ol"), audit.length ? audit.map(line) : el("p.faint", "Orders and verdicts will appear here."));
@@ -73,18 +75,17 @@ async function refresh() {
   document.body.classList.toggle("stale", !fleet);
   if (!fleet) {
     const age = shownAt ? `. This picture is ${span((Date.now() - shownAt) / 1000)} old` : "";
-    showLink("trouble", refusal ? sentence(refusal) : `Shore does not answer${age}`);
-    return withdrawOffers("No order can be given while shore does not answer.");
+    showLink("trouble", refusal ? prose(sentence(refusal)) : `Shore does not answer${age}`);
+    return withdrawOffers(refusal ? `${sentence(refusal)}.` : "No order can be given while shore does not answer.");
   }
   shownAt = Date.now();
   if (fleet.boats) rows = { boats: fleet.boats, dueAt: performance.now() + (1000 * fleet.boats.length) / ROWS_A_SECOND };
-  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showAudit].forEach((show) => show({ ...fleet, boats: rows.boats }));
+  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showAudit, dropOldOutcomes].forEach((show) => show({ ...fleet, boats: rows.boats }));
   if (fleet.boats) [showBoats, showMap].forEach((show) => show(fleet));
-  showLink(mayOrder ? "newest" : "warning", mayOrder ? "Live" : "View only");
-  if (mayOrder) return showOffers(fleet.offers);
-  if (isNamed()) return withdrawOffers("To give orders, open the page with a valid token of the role release.");
-  const restarted = wasRefused() ? "Shore has restarted since this address was printed. " : "";
-  withdrawOffers(`${restarted}To give orders, open the address from: driftnet dashboard`);
+  if (fleet.may_be_old) showLink("warning", "May be old");
+  else showLink(mayOrder ? "newest" : "warning", mayOrder ? "Live" : "View only");
+  if (mayOrder) return showOffers(fleet);
+  withdrawOffers(`${refusalOfToken()} To give orders, sign in with a token of the role release, or open the address from \`driftnet dashboard\`.`);
 }
 
 refresh();

@@ -1,14 +1,18 @@
 // The orders that shore offers. Each is confirmed first, and what is sent is exactly what was confirmed.
 // A question is taken back as soon as shore no longer offers it.
 
-import { $, TRACK_QUERY, el, fill, sentence } from "./common.js";
+import { $, TIME, TRACK_QUERY, el, fill, prose, sentence } from "./common.js";
 import { credentials, isNamed } from "./token.js";
 
 const OUTCOMES_SHOWN = 3;
+/** An outcome stays this long, even if the page has moved on to other versions. */
+const OUTCOME_LEAST_MS = 60_000;
 /** With these statuses an order is, or may be, in force. Any other failure is a refusal. */
 const UNCERTAIN = [500, 502, 504, 507];
 
 let offered = [];
+/** What stands before each question, since every track numbers its own versions. */
+let onTrack = "";
 /** The question that is open, until its order is sent. */
 let asked = null;
 
@@ -31,19 +35,26 @@ async function send(order) {
 }
 
 /** Each order has a line of its own, since answers can come in any order. */
-function tell({ label }, tone, text) {
-  const line = el(`p.${tone}`, el("b", `${label}: `), text);
+function tell({ label, version }, tone, text) {
+  const at = Date.now();
+  const line = el(`p.${tone}`, el("time.faint", `${TIME.format(at)}, version ${version}. `), el("b", `${label}: `), el("span", prose(text)));
+  Object.assign(line, { version, at });
   $("#outcomes").prepend(line);
   [...$("#outcomes").children].slice(OUTCOMES_SHOWN).forEach((old) => old.remove());
   return line;
 }
 
+export function dropOldOutcomes({ headline, recall }) {
+  const isOld = ({ version, at }) => ![headline.version, recall?.version].includes(version) && Date.now() - at > OUTCOME_LEAST_MS;
+  [...$("#outcomes").children].filter(isOld).forEach((old) => old.remove());
+}
+
 function confirmFirst(offer) {
   const { label, tone, question, consequence } = (asked = offer);
-  fill($("dialog h2"), question);
+  fill($("dialog h2"), onTrack, question);
   fill($("#consequence"), consequence);
-  Object.assign($("#confirm"), { textContent: label, className: tone ?? "newest" });
-  $("#operator").hidden = isNamed();
+  Object.assign($("#confirm"), { textContent: label, className: tone ?? "" });
+  Object.assign($("#operator"), { hidden: isNamed(), disabled: isNamed() });
   $("dialog").showModal();
 }
 
@@ -60,11 +71,13 @@ async function confirm(event) {
   const offer = close();
   if (!offer) return;
   const line = tell(offer, "holding", "Sent, and it cannot be taken back. Waiting for shore.");
-  [line.className, line.lastChild.textContent] = await send(offer.order);
+  const [tone, text] = await send(offer.order);
+  Object.assign(line, { className: tone, at: Date.now() });
+  fill(line.lastChild, prose(text));
 }
 
-export function showOffers(offers) {
-  offered = offers;
+export function showOffers({ offers, track, tracks }) {
+  [offered, onTrack] = [offers, tracks.length > 1 ? `Track ${track}: ` : ""];
   if (asked && !offers.some((offer) => JSON.stringify(offer) === JSON.stringify(asked))) {
     tell(close(), "trouble", "Not sent. The rollout or its verdict changed while the question was open.");
   }
@@ -73,7 +86,7 @@ export function showOffers(offers) {
 
 export function withdrawOffers(why) {
   if (asked) tell(close(), "trouble", `Not sent. ${why}`);
-  fill($("#orders"), el("span.faint", why));
+  fill($("#orders"), el("span.faint", prose(why)));
 }
 
 $("#orders").onclick = ({ target }) => {

@@ -1,7 +1,7 @@
 // Why a version was recalled, and the scores over time that decided it. It leads the page until a newer one is staged.
 
 import { axes, shape } from "./chart.js";
-import { $, TIME, description, dot, el, fill, title } from "./common.js";
+import { $, TIME, description, dot, el, fill, prose, title } from "./common.js";
 
 /** The axis of scores runs between multiples of this. */
 const SCORE_STEP = 0.05;
@@ -42,9 +42,9 @@ export function showRecall({ recall }) {
   if (!recall) return;
   fill(
     story,
-    el("h2.headline", `Version ${recall.version}`, el("span.pill.trouble", "Recalled"), el("time.faint", TIME.format(1000 * recall.unix_s))),
+    el("h2.headline", `Version ${recall.version}`, el("span.pill.trouble", "Recalled"), recall.unix_s && el("time.faint", TIME.format(1000 * recall.unix_s))),
     description(recall.description),
-    el("p", recall.why),
+    el("p", prose(recall.why)),
     el("p.faint", recall.outcome),
   );
   draw(scores, recall, "score", scoreLevels(recall.scores), (level) => level.toFixed(3).replace(/0$/, ""));

@@ -1,6 +1,6 @@
 // The headline with its stages, and the fleet's health.
 
-import { $, bar, description, el, fill, score, title } from "./common.js";
+import { $, bar, description, el, fill, prose, score, title } from "./common.js";
 
 function stage({ percent, boats, done, tone, text }) {
   return el("li", el("span", el("b", `${percent}% `), el("span.faint", boats)), bar(done, tone), el("span.faint", text));
@@ -11,17 +11,17 @@ export function showRollout({ headline, progress, caveats, alerts, unreverted, s
     $("#headline"),
     el("h2.headline", headline.title, el(`span.pill.${headline.tone}`, headline.word)),
     description(headline.description),
-    el("p.faint", headline.detail),
-    progress && el("p.faint", progress),
-    shores.map((line) => el("p.faint", line)),
+    el("p.faint", prose(headline.detail)),
+    progress && el("p.faint", prose(progress)),
+    shores.map((line) => el("p.faint", prose(line))),
   );
   fill($("#stages"), headline.stages.map(stage));
   fill(
     $("#notices"),
-    alerts.map((alert) => el("p.trouble", `${alert}.`)),
-    unreverted.map(({ text }) => el("p.trouble", text)),
-    instructions.map((line) => el("p", line)),
-    caveats.map((caveat) => el("p.warning", caveat)),
+    caveats.map((caveat) => el("p.warning", prose(caveat))),
+    alerts.map((alert) => el("p.trouble", prose(`${alert}.`))),
+    unreverted.map(({ text }) => el("p.trouble", prose(text))),
+    instructions.map((line) => el("p", prose(line))),
   );
 }
 
@@ -40,7 +40,7 @@ export function showHealth({ health, verdict }) {
     $("#health"),
     title("Health, as last reported"),
     health.groups.length ? el("div.groups", health.groups.map(group)) : el("p.faint", "No boat has reported yet."),
-    health.lists.map((list) => el("p", list)),
-    verdict && el("p.faint", `${verdict} ${health.grounds}`),
+    health.lists.map((list) => el("p", prose(list))),
+    verdict && el("p.faint", prose(`${verdict} ${health.grounds}`)),
   );
 }

@@ -118,6 +118,11 @@ impl Judging {
         tallies.flat_map(|tally| tally.fallen.iter().chain(&tally.others_fallen)).copied().collect()
     }
 
+    /// The staged boats whose silence counts against a version.
+    pub fn lost(&self) -> BTreeSet<BoatId> {
+        self.trials.iter().flat_map(|trial| &trial.answer.tally.lost).copied().collect()
+    }
+
     /// The versions below the newest staged one whose verdicts alert.
     pub fn older_in_doubt(&self) -> impl Iterator<Item = Version> {
         let newest = self.trials.first().map(|trial| trial.version);
