@@ -8,6 +8,7 @@ mod alert;
 mod finding;
 mod past_verdict;
 mod scores;
+mod unproven;
 
 pub(crate) use self::{alarm::Alarm, scores::Scores};
 pub use self::{
@@ -15,4 +16,5 @@ pub use self::{
     finding::{Doubt, Evidence, Finding, Group, Verdict},
     past_verdict::{PastGroup, PastVerdict},
     scores::Sample,
+    unproven::Unproven,
 };

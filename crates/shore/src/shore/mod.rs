@@ -7,6 +7,7 @@
 //! | `lists` | Signs the missing-report lists, which also carry holds and requests for logs. |
 //! | `alerts` | Finds what needs the operator. |
 //! | `reverts` | Decides which boats may still run a rolled-back version. |
+//! | `proof` | Says whether shore has shown that it lacks nothing that was confirmed. |
 //! | `recovery` | Keeps shore safe after a start, a restore or a rotation, while it may know less than it did. |
 //! | `cluster` | Makes several shores act as one. |
 //! | `signing`, `delivery`, `view` | Use the rollout key, follow a release as it spreads, and gather the operator's view. |
@@ -17,6 +18,7 @@ mod cluster;
 mod delivery;
 mod desk;
 mod lists;
+mod proof;
 mod recovery;
 mod reverts;
 mod rollout;

@@ -1,0 +1,35 @@
+//! Why shore may lack orders or records that were confirmed.
+
+use serde::{Deserialize, Serialize};
+
+/// Each text can follow "this may be old, because".
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case", tag = "because")]
+pub enum Unproven {
+    /// One of several shores has not read their log since it was asked.
+    #[error("this shore reaches no majority ({why})")]
+    CutOff { why: String },
+    /// The shared log may have lost orders that only these shores still have.
+    #[error("etcd has lost its data or most of its members, and not every shore has given it what it knows ({} to come)", awaited.join(", "))]
+    Unmerged { awaited: Vec<String> },
+    #[error("shore has met no boat since it was restored or replaced")]
+    Restored,
+    /// It has met one. `agreeing` of the fleet's `boats` have reported since the start, and know of no later version.
+    #[error(
+        "shore was restored or replaced, and only {agreeing} of {boats} boats have said that they know of no later version"
+    )]
+    FewBoats { agreeing: usize, boats: usize },
+}
+
+impl Unproven {
+    /// What the operator can do about it.
+    pub fn remedy(&self) -> &'static str {
+        match self {
+            Self::CutOff { .. } => "use another shore, or see to etcd",
+            Self::Unmerged { .. } => "start every shore, or give `driftnet vouch` if one is lost for good",
+            Self::Restored | Self::FewBoats { .. } => {
+                "check its radio, or give `driftnet vouch` if you know that it lacks no release or rollback"
+            }
+        }
+    }
+}
