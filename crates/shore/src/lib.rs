@@ -34,7 +34,7 @@ mod view;
 pub use self::{
     delivery::{Delivery, Point, Timing, forecast},
     findings::{
-        Alert, Doubt, Evidence, Finding, Group, PastGroup, PastVerdict, Sample, Trouble, Verdict,
+        Alert, Doubt, Evidence, Finding, Group, PastGroup, PastVerdict, Sample, Trouble, Unproven, Verdict,
         WithoutFallback,
     },
     keys::{Credentials, Membership, SigningRequest},

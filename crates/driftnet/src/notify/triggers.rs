@@ -357,6 +357,7 @@ mod tests {
             unix_s: 0,
             recovered: true,
             restored: false,
+            may_be_old: None,
             alerts: Vec::new(),
             rollout: None,
             trial: None,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ShoreView;
 use crate::{
     delivery::Delivery,
-    findings::{Alert, Finding},
+    findings::{Alert, Finding, Unproven},
     log::{Entry, History},
     orders::{Addressees, Rollout, Watch},
     timers::LATELY,
@@ -23,6 +23,9 @@ pub struct FleetView {
     pub recovered: bool,
     /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
     pub restored: bool,
+    /// Why all of this may be old, if it may. Shore then signs no stage and takes no new release.
+    #[serde(default)]
+    pub may_be_old: Option<Unproven>,
     pub alerts: Vec<Alert>,
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
