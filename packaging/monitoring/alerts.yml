@@ -46,7 +46,8 @@ groups:
         annotations:
           summary: A boat may still run a rolled-back version. `driftnet status --boats` names it.
       - alert: DriftnetBoatUnreverted
-        expr: driftnet_fleet_unreverted > 0
+        # A plain `for` would begin again whenever shore restarts.
+        expr: last_over_time(driftnet_fleet_unreverted[10m]) > 0
         for: 15m
         labels: { severity: page }
         annotations:

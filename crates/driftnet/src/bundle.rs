@@ -102,6 +102,7 @@ pub struct Inspected {
     pub ledgers: Ledgers,
     /// The bundle's release, if `publish` wrote the bundle.
     pub published: Option<Release>,
+    pub has_deltas: bool,
     /// It was made from a station's records, so its amendments are in force there. Otherwise it is from the fleet's folder.
     pub is_from_a_station: bool,
 }
@@ -135,18 +136,17 @@ impl<R: Read> BundleReader<R> {
 
     /// Merges as [`merge_into`](Self::merge_into) does, and says what kind of bundle it is.
     pub fn inspect(mut self, known: Option<Ledgers>) -> Result<Inspected> {
-        let mut is_from_a_station = self.export;
+        let (mut is_from_a_station, mut has_deltas) = (self.export, false);
         let (mut ledgers, mut published) = (known.unwrap_or_else(|| Ledgers::new(self.trust.clone())), None);
         while let Some(part) = self.next_part()? {
             if !self.export && !part.chunks.is_empty() {
                 published = part.records[0].content.release().cloned();
             }
+            has_deltas |= !part.chunks.is_empty();
             is_from_a_station |= part.records.iter().any(|it| !it.content.is_roots());
             part.records.into_iter().for_each(|record| _ = ledgers.insert(record));
         }
-        // The end is five zeros, and so is the start of a tail that was never written.
-        ensure!(self.input.read(&mut [0]).context(CUT_SHORT)? == 0, CUT_SHORT);
-        Ok(Inspected { ledgers, published, is_from_a_station })
+        Ok(Inspected { ledgers, published, has_deltas, is_from_a_station })
     }
 
     /// The rollbacks that have been passed over, since a rotation has withdrawn what they forbid.
@@ -158,14 +158,35 @@ impl<R: Read> BundleReader<R> {
         self.export
     }
 
+    /// Whether the last part left no delta unfinished.
+    pub fn is_between_deltas(&self) -> bool {
+        self.chunks_read == 0
+    }
+
     /// The next part to submit, or `None` at the bundle's end.
     pub fn next_part(&mut self) -> Result<Option<BundlePart>> {
+        // An export from an island may have a release that the rest of the fleet has withdrawn.
+        while self.export
+            && self.entry.0 == DELTA
+            && let Some(release) = self.trust.withdrawn(&self.entry.1)
+        {
+            self.read_chunks(&release)?;
+        }
         match self.entry.0 {
-            END if self.entry.1.is_empty() => Ok(None),
+            END if self.entry.1.is_empty() => self.end().map(|()| None),
             RECORD => self.records().map(Some),
             DELTA => self.chunks().map(Some),
             _ => bail!(CUT_SHORT),
         }
+    }
+
+    /// The end is five zeros, and so is the start of a tail that was never written.
+    fn end(&mut self) -> Result<()> {
+        let mut rest = Vec::new();
+        self.input.by_ref().take(ANY_LABEL.len() as u64).read_to_end(&mut rest).context(CUT_SHORT)?;
+        ensure!(rest != ANY_LABEL, "another bundle is joined to it; hand them in one by one");
+        ensure!(rest.is_empty(), CUT_SHORT);
+        Ok(())
     }
 
     fn records(&mut self) -> Result<BundlePart> {
@@ -182,7 +203,7 @@ impl<R: Read> BundleReader<R> {
     }
 
     fn chunks(&mut self) -> Result<BundlePart> {
-        let manifest = self.verify_entry()?.context("it holds a withdrawn release; make a new export")?;
+        let manifest = self.verify_entry()?.context(CUT_SHORT)?;
         let release = manifest.content.release().context(CUT_SHORT)?;
         let chunks = self.read_chunks(release)?;
         Ok(BundlePart { records: vec![manifest], chunks })

@@ -110,17 +110,7 @@ pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Key<R>> {
 ///
 /// A file that cannot be used may be a retired key's, so it is an error only if no other can.
 pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Key<R>>> {
-    let (mut keys, mut errors) = (Vec::new(), Vec::new());
-    for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
-        let path = entry?.path();
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if is_key_of::<R>(&name) {
-            match read_key_file(&path) {
-                Ok(key) => keys.push(key),
-                Err(error) => errors.push(error),
-            }
-        }
-    }
+    let (keys, errors) = read_each_key(folder)?;
     for error in errors {
         if keys.is_empty() {
             return Err(error);
@@ -129,6 +119,26 @@ pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Key<R>>> {
     }
     ensure!(!keys.is_empty(), "this fleet's {}.key is needed in {}", R::NAME, folder.display());
     Ok(keys)
+}
+
+/// The keys that can be read, and why each of the others cannot.
+pub fn read_each_key<R: Role>(folder: &Path) -> Result<(Vec<Key<R>>, Vec<anyhow::Error>)> {
+    let (mut keys, mut errors) = (Vec::new(), Vec::new());
+    for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
+        let path = entry?.path();
+        if is_key_of::<R>(&path.file_name().unwrap_or_default().to_string_lossy()) {
+            match read_key_file(&path) {
+                Ok(key) => keys.push(key),
+                Err(error) => errors.push(error),
+            }
+        }
+    }
+    Ok((keys, errors))
+}
+
+pub fn ensure_sound_if_rollout_key(path: &Path) -> Result<()> {
+    let is_one = is_key_of::<role::Rollout>(&path.file_name().unwrap_or_default().to_string_lossy());
+    is_one.then(|| read_key_file::<role::Rollout>(path)).transpose().map(drop)
 }
 
 fn read_key_file<R: Role>(path: &Path) -> Result<Key<R>> {

@@ -32,6 +32,8 @@ pub(crate) struct Submissions {
     saving_delta: VecDeque<(Option<Submission>, BitSet, Time)>,
     /// The chunks saved so far of deltas that are not complete.
     partial: Recent<(Release, BitSet), MAX_PARTIAL>,
+    /// Until when more of an upload may come.
+    pub open_until: Time,
     /// At one of several shores: the submissions that wait for a majority.
     pub held: Option<Vec<Submission>>,
 }

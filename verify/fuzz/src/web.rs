@@ -40,7 +40,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         format!("POST /v1/{path} {host}{headers} {}\r\n\r\n{order}", order.len())
     };
     let orders = crate::control::orders().map(|order| post("order", serde_json::to_string(&order).unwrap()));
-    let pages = ["/", "/v1/fleet", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}\r\n"));
+    let pages = ["/", "/v1/fleet", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}Authorization: Bearer TOKEN\r\n\r\n"));
     let others = [
         ("releases/2/rollout", r#"{"stages":[3,"25%"],"soak":"5m","metric":["latency:lower:20"]}"#),
         ("releases/2/stage?track=sonar", r#"{"percent":3,"only":["gpu"]}"#),

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, BufReader, Read, Seek, Write},
+    iter::successors,
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     thread,
@@ -12,8 +13,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Status};
-use driftnet_release::{RecordId, Release, Version, join};
-use driftnet_shore::FleetView;
+use driftnet_release::{RecordId, Release, Stage, Version, join};
+use driftnet_shore::{FleetView, Watch};
 use serde_json::json;
 
 use super::{
@@ -25,7 +26,7 @@ use super::{
 use crate::{
     BundleReader,
     bundle::Inspected,
-    control::Client,
+    control::{About, Client},
     files,
     status::{StationStatus, words},
     warn,
@@ -57,7 +58,7 @@ impl Import {
         let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
         let file = rereadable(&self.file)?;
         // This also reads all of the file, so that a damaged one has no effect at all.
-        let Inspected { ledgers: after, published, is_from_a_station } =
+        let Inspected { ledgers: after, published, has_deltas, is_from_a_station } =
             busy("Verifying", || open(rewound(&file)?, Some(&before))?.inspect(Some(before)))?;
         let published = published.filter(|release| !release.is_factory());
         if let Some(release) = &published {
@@ -76,6 +77,9 @@ impl Import {
             versions(&withdrawn)
         );
         let rotates = after.trust().epoch() != epoch;
+        if rotates && !is_from_a_station {
+            ensure_shore_can_sign(&station.about()?, &after)?;
+        }
         let staged = if rotates { station.every_status()? } else { Vec::new() };
         for fleet in staged.iter().filter_map(|it| it.fleet.as_ref()).filter(|_| must_ask) {
             Self::ensure_stages_stand(&file, &station, fleet)?;
@@ -87,7 +91,7 @@ impl Import {
         {
             tell_of_copies(&station, &release);
         }
-        if !withdrawn.is_empty() && !self.withdraw {
+        if !withdrawn.is_empty() {
             warn(format_args!("Warning: a rotation in it has withdrawn version {}.", versions(&withdrawn)));
         }
         // The import has taken effect, so an error from here on is ignored.
@@ -95,6 +99,8 @@ impl Import {
             let after = station.on_track(before.status.track).status();
             after.iter().for_each(|after| warn_of_voided_stages(&before.status, &after.status));
         }
+        let boat = station.every_status().into_iter().flatten().filter(|it| it.fleet.is_none() && has_deltas);
+        boat.for_each(|track| warn_of_a_gap(&track.status));
         Ok(())
     }
 
@@ -132,6 +138,15 @@ impl Import {
                     boat.name
                 );
             }
+            let watch = |stages: &[Stage]| {
+                let own = stages.iter().filter(|stage| stage.percent <= *percent && stage.retry == 0);
+                own.max_by_key(|stage| stage.plan.signed_at).map(|stage| Watch::of(&stage.plan))
+            };
+            ensure!(
+                watch(stages) == watch(after.stages(release)),
+                "a rotation in it voids the stage that last set the soak, the drop or the metrics of version {version}; add \
+                 --withdraw, and then name them again with `driftnet stage {version} --percent {percent}{flag}`"
+            );
         }
         Ok(())
     }
@@ -139,6 +154,17 @@ impl Import {
 
 fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {
     ledgers.main().roots_records().into_iter().map(|record| record.id).collect()
+}
+
+/// A rotation cannot be undone, and a shore without its rollout key can recall nothing.
+fn ensure_shore_can_sign(shore: &About, after: &Ledgers) -> Result<()> {
+    match &shore.spoilt_key {
+        Some(why) if !shore.rollout_keys.contains(&after.trust().keys().rollout) => bail!(
+            "shore lacks the new rollout key, and could not read one of its keys ({why}); copy the key again, and restart \
+             shore"
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// A station keeps the deltas of the newest releases, and of any that it is to build.
@@ -190,6 +216,23 @@ fn wait_for_spare(station: &Client, release: &Release) -> Result<()> {
         }
         ensure!(start.elapsed() < timers::SPARE_COPY_TIMEOUT, "the second place has not confirmed its copy");
         thread::sleep(timers::SPARE_COPY_POLL_INTERVAL);
+    }
+}
+
+/// An export has only the deltas that its station keeps, which may not reach back to any model of this boat's.
+fn warn_of_a_gap(Status { track, releases, .. }: &Status) {
+    let Some(goal) = releases.iter().find(|release| release.allowed) else { return };
+    let base = |release: &&ReleaseStatus| {
+        let is_here = release.held_bytes == release.delta_bytes;
+        releases.iter().find(|it| is_here && Some(it.version) == release.base)
+    };
+    if !successors(Some(goal), base).any(|release| release.built) {
+        warn(format_args!(
+            "Warning: the file's deltas do not lead from a model that this boat has to version {}{}. The boat gets that \
+             version only from a neighbour, or from a file with the older deltas.",
+            goal.version,
+            words::of_track(*track)
+        ));
     }
 }
 

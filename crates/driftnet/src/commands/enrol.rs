@@ -106,7 +106,6 @@ impl Enrol {
     }
 
     fn enrol(&self, fleet: &mut Fleet, recruits: &[Recruit]) -> Result<()> {
-        let again = || Unfinished("the enrolment is not finished; run the same command again".into());
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         fleet.mend_factory()?;
         // An enrolment that was cut short may have left other labels on these numbers.
@@ -126,7 +125,21 @@ impl Enrol {
                 .with_context(again)?;
             files::replace(&identity::roster_path(&fleet.folder), &roster).with_context(again)?;
         }
-        folders.into_iter().try_for_each(DraftFolder::finish).with_context(again)
+        self.name_folders(&Vec::from_iter(recruits.iter().map(|new| &new.plate.name)))
+    }
+
+    /// Once no draft is left, a repeated command would enrol more boats. So only until then does an error ask for that.
+    fn name_folders(&self, names: &[&String]) -> Result<()> {
+        for name in names {
+            let (draft, folder) = (self.out.join(format!("{name}.{}", files::DRAFT)), self.out.join(name));
+            match files::finish_draft(&draft, &folder) {
+                Err(error) if Some(name) == names.last() && !draft.exists() => {
+                    return Err(files::in_last_step(error));
+                }
+                named => named.with_context(again)?,
+            }
+        }
+        Ok(())
     }
 
     /// Names the folders of boats that an earlier enrolment put in the fleet, and returns those boats. It removes the
@@ -142,15 +155,15 @@ impl Enrol {
             let is_draft = draft.extension().is_some_and(|ending| ending == files::DRAFT);
             let Some(Licence { key, .. }) = is_draft.then(licence).flatten() else { continue };
             if let Some(boat) = so_far.iter().find(|boat| boat.key == key) {
-                // The earlier enrolment may have failed at this very sync.
-                files::sync_folder(&fleet.folder)?;
-                files::finish_draft(&draft, &self.out.join(&boat.name))?;
                 finished.insert(boat.name.clone(), boat.id);
             } else {
                 fs::remove_dir_all(&draft).with_context(|| format!("cannot remove {}", draft.display()))?;
             }
         }
         if !finished.is_empty() {
+            // The earlier enrolment may have failed at this very sync.
+            files::sync_folder(&fleet.folder)?;
+            self.name_folders(&Vec::from_iter(finished.keys()))?;
             warn(format_args!("Finished {} folders of an enrolment that was cut short.", finished.len()));
         }
         Ok(finished)
@@ -213,6 +226,10 @@ impl Enrol {
             threads.into_iter().flat_map(|thread| thread.join().expect("drafting does not panic")).collect()
         })
     }
+}
+
+fn again() -> Unfinished {
+    Unfinished("the enrolment is not finished; run the same command again".into())
 }
 
 /// Signs the licences one after another, so that a signer which fails is asked only once.

@@ -78,11 +78,11 @@ pub struct ExportContents {
 
 impl ExportContents {
     pub fn choose(station: &Client, wants_delta: impl Fn(&Release) -> bool) -> Result<Self> {
-        let (ledgers, in_demand) = (station.ledgers()?, station.about()?.deltas_in_demand);
+        let (ledgers, kept) = (station.ledgers()?, station.about()?.deltas_kept);
         let listed = station.every_status()?.into_iter().flat_map(|track| track.status.releases);
         let whole: BTreeSet<_> =
             listed.filter(|it| it.held_bytes == it.delta_bytes).map(|it| it.id).collect();
-        let releases = ledgers.iter().flat_map(|ledger| ledger.in_demand(in_demand).into_iter().rev());
+        let releases = ledgers.iter().flat_map(|ledger| ledger.in_demand(kept).into_iter().rev());
         let wanted = releases.filter(|release| wants_delta(release)).cloned();
         let (held, lacking) = wanted.partition(|release| whole.contains(&release.id().0.to_string()));
         Ok(Self { ledgers, held, lacking })

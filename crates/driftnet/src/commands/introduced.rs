@@ -2,11 +2,10 @@
 //!
 //! A manifest hashes a model only as a whole, and shore removes a model that is rolled back. So the publisher keeps
 //! a [list](crate::file_list), with a line for each file: the hash of its model's index, and its own hash.
-//!
-//! The list also has a line for each release. A rotation that was made from an earlier export leaves no other trace of it.
+//! The list also has [lines](Listed) for releases and their rollbacks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -14,8 +13,8 @@ use std::{
 
 use anyhow::Result;
 use driftnet_node::{Ledger, LedgerError};
-use driftnet_release::{BLOCK_SIZE, Epoch, Hash, Manifest, ModelSource, Version, places};
-use serde_json::json;
+use driftnet_release::{BLOCK_SIZE, Hash, Manifest, ModelSource, Version, places};
+use driftnet_shore::Listed;
 
 use super::terminal::shown;
 use crate::{
@@ -74,15 +73,15 @@ impl<'a> PublishedFiles<'a> {
 
     /// The releases that are in the list or were withdrawn by name, and that the ledger has lost to a rotation.
     pub fn withdrawn<'l>(&self, ledger: &'l Ledger) -> Withdrawn<'l> {
-        let heading = heading(ledger);
-        let unseen = self.lines.iter().filter_map(|line| {
-            let (epoch, version, index): (Epoch, Version, &str) =
-                serde_json::from_str(line.strip_prefix(&heading)?).ok()?;
-            let is_unseen = epoch < ledger.trust().epoch()
-                && ledger.release(version).is_none()
-                && !ledger.trust().has_kept(ledger.track(), version)
-                && !ledger.trust().has_withdrawn(ledger.track(), version);
-            is_unseen.then_some((version, from_hex(index)?))
+        let (trust, track, listed) = (ledger.trust(), ledger.track(), || Listed::among(&self.lines, ledger));
+        let unseen = listed().filter_map(|line| {
+            let Listed::Published(epoch, version, index) = line else { return None };
+            let is_lost =
+                epoch < trust.epoch() && ledger.release(version).is_none() && !trust.has_kept(track, version);
+            let is_its_rollback =
+                |it| matches!(it, Listed::RolledBack(since, of) if of == version && since >= epoch);
+            (is_lost && (!trust.has_withdrawn(track, version) || listed().any(is_its_rollback)))
+                .then_some((version, from_hex(&index)?))
         });
         Withdrawn { ledger, unseen: unseen.collect() }
     }
@@ -102,10 +101,15 @@ impl<'a> PublishedFiles<'a> {
         introduced.0.iter().filter_map(concern).collect()
     }
 
-    pub fn note(&self, ledger: &Ledger, manifest: &Manifest, introduced: &Introduced) {
-        let index = blake3::Hash::from(manifest.model.index.0).to_string();
-        let release = format!("{}{}", heading(ledger), json!([manifest.epoch, manifest.version, index]));
-        let lines = introduced.0.iter().map(|(_, hash)| format!("{index} {hash}")).chain([release]).collect();
+    pub fn note_files(&self, manifest: &Manifest, introduced: &Introduced) {
+        self.note(introduced.0.iter().map(|(_, hash)| format!("{} {hash}", manifest.model.index)).collect());
+    }
+
+    pub fn note_release(&self, ledger: &Ledger, manifest: &Manifest) {
+        self.note([Listed::of(manifest).line(ledger)].into());
+    }
+
+    fn note(&self, lines: Lines) {
         // If the token has been revoked, the upload is refused for that.
         let _ = self.merge(lines, "If this version is rolled back, `publish` may not know its files");
     }
@@ -114,15 +118,15 @@ impl<'a> PublishedFiles<'a> {
 /// The withdrawn releases of one track.
 pub struct Withdrawn<'a> {
     ledger: &'a Ledger,
-    /// The model of each that the rotation's maker never saw.
-    unseen: BTreeMap<Version, Hash>,
+    /// The model of each that the rotation's maker never saw, or never saw rolled back.
+    unseen: BTreeSet<(Version, Hash)>,
 }
 
 impl Withdrawn<'_> {
     /// The number that was `asked` for, unless it is withdrawn, or else the next that has never been used.
     pub fn number(&self, asked: Option<u32>) -> Result<Version, LedgerError> {
         let has = |version: &Version| {
-            self.unseen.contains_key(version)
+            self.unseen.iter().any(|(it, _)| it == version)
                 || self.ledger.trust().has_withdrawn(self.ledger.track(), *version)
         };
         let mut later = (self.ledger.releases()[0].version.0..=u32::MAX).skip(1).map(Version);
@@ -135,15 +139,10 @@ impl Withdrawn<'_> {
         let Self { ledger, unseen } = self;
         let rolled_back =
             ledger.releases().into_iter().find(|it| it.model.index == index && ledger.is_rolled_back(it));
-        let unseen = unseen.iter().find_map(|(&version, &model)| (model == index).then_some(version));
+        let unseen = unseen.iter().find_map(|&(version, model)| (model == index).then_some(version));
         let withdrawn = ledger.trust().recalled_as(ledger.track(), index).or(unseen);
         rolled_back.map(|it| (it.version, "rolled back")).or(withdrawn.map(|it| (it, "withdrawn")))
     }
-}
-
-/// How the line of a release begins. One folder may hold the keys of several fleets and tracks.
-fn heading(ledger: &Ledger) -> String {
-    format!("{} ", blake3::Hash::from(ledger.factory().id().0.0))
 }
 
 fn from_hex(text: &str) -> Option<Hash> {

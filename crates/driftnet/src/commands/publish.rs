@@ -164,7 +164,7 @@ impl Publish {
         let record =
             manifest.sign_for(ledger.track(), &key, ledger.trust()).context("nothing was published")?;
         // This comes first, since the reply may be lost. The files of a release that never arrives count for nothing.
-        published.note(ledger, &manifest, &packed.introduced);
+        published.note_files(&manifest, &packed.introduced);
         let delivered = self.deliver(&record, &packed, past);
         // A release that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered
@@ -172,6 +172,7 @@ impl Publish {
             .err()
             .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
+        is_out.then(|| published.note_release(ledger, &manifest));
         delivered?;
         if self.destination.is_station() {
             carry::tell_of_copies(station, record.content.release().expect("a manifest was signed"));

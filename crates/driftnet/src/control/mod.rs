@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use driftnet_node::{Ledgers, Radio, Retention, Status, Unconfirmed};
-use driftnet_release::{BoatId, ReleaseId, TrackName, Trust, Version};
+use driftnet_release::{BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, Version, role};
 use driftnet_shore::{BoatLog, FleetView, Order, Role, Token};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ use crate::{
     api::{Pin, certificate::Authority},
     config::Config,
     file_list::Lines,
+    identity,
 };
 
 pub const NOT_SHARED: &str = "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
@@ -203,6 +204,11 @@ pub struct About {
     pub no_route: Option<String>,
     /// At shore: the fingerprint of its certificate authority, which goes into each token.
     pub pin: Option<Pin>,
+    /// At shore: the rollout keys that it has read, and why it could not read another.
+    #[serde(default)]
+    pub rollout_keys: Vec<Public<role::Rollout>>,
+    #[serde(default)]
+    pub spoilt_key: Option<String>,
     /// See [`Station::is_fit_for_orders`](driftnet_shore::Station::is_fit_for_orders).
     pub is_fit_for_orders: bool,
 }
@@ -211,6 +217,8 @@ impl About {
     /// All but `is_fit_for_orders`, which only the protocol loop knows.
     pub fn of(config: &Config, is_shore: bool) -> Result<Self> {
         let retention = config.disk.retention(if is_shore { Retention::SHORE } else { Retention::BOAT });
+        let (keys, errors) =
+            if is_shore { identity::read_each_key(&config.identity)? } else { Default::default() };
         Ok(Self {
             radio: config.radio.nominal(),
             versions_kept: retention.versions,
@@ -218,6 +226,8 @@ impl About {
             deltas_in_demand: config.disk.retention(Retention::BOAT).deltas,
             no_route: config.notify.check().err().map(|error| error.to_string()),
             pin: is_shore.then(|| Authority::of_shore(&config.identity)).transpose()?.map(|it| it.pin()),
+            rollout_keys: keys.iter().map(|key| key.public()).collect(),
+            spoilt_key: errors.first().map(|error| format!("{error:#}")),
             is_fit_for_orders: false,
         })
     }

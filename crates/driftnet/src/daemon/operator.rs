@@ -57,6 +57,10 @@ impl Operator {
                 return answer.send(records(ledgers, ledgers.main().roots_records()));
             }
             VerifiedRequest::Hold(lease) => return answer.send(hold(node, now, track, lease)),
+            VerifiedRequest::ExpectMore => {
+                node.expect_more(now);
+                return answer.send(Reply::Done);
+            }
             VerifiedRequest::Doubt(version) => {
                 node.doubt(track, version);
                 return answer.send(Reply::Done);

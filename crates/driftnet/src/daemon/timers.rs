@@ -41,6 +41,8 @@ pub const SECOND_PLACE_LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// An upload or a download may stall for longer, since it crosses a network or goes to a slow disk.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(40);
+/// How often the protocol loop is told that an upload goes on.
+pub const UPLOAD_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a thread that waits for a reply looks whether its command is still there.
 pub const REPLY_POLL: Duration = Duration::from_millis(500);
 /// The wait after `accept` fails. It fails when descriptors run out, which takes time to pass.

@@ -106,6 +106,11 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         }
     } else {
         findings.check("notify", config.notify.check());
+        if let Some(why) =
+            config.notify.command.as_ref().and_then(|line| why_unrunnable(line, &config.folder))
+        {
+            findings.add("notify", Grade::Problem, format!("`command` cannot be run: {why}"));
+        }
         if let Some(api) = &config.api {
             findings.check("api", crate::api::certificate::check(&config, api));
         }
@@ -138,6 +143,19 @@ fn cap(Radio { share, bits_per_second, .. }: Radio, findings: &mut Findings) {
 
 fn bind(config: &Config, findings: &mut Findings) {
     let written = config.radio.bind;
+    if written.port() == 0 {
+        findings.add("config", Grade::Problem, "`bind` has port 0, so no station knows where to send");
+    }
+    if written.ip().is_loopback()
+        && config.radio.everyone().iter().any(|to| !to.ip().is_loopback())
+        && config.radio.interface.is_none()
+    {
+        findings.add(
+            "config",
+            Grade::Problem,
+            "`bind` is a loopback address, which reaches no other computer",
+        );
+    }
     if let Some(used) =
         findings.need("config", listening_address(&config.radio, written)).filter(|it| *it != written)
     {

@@ -56,6 +56,7 @@ fn why_script_fails(script: &str, folder: &Path) -> Option<String> {
         if words.iter().any(|word| word.starts_with("PATH=")) {
             return None;
         }
+        let words = Vec::from_iter(words.iter().map(|word| at_home(word)));
         let words = &words[words.iter().take_while(|word| word.contains('=')).count()..];
         let is_excused = *may_fail || words.iter().take(2).any(|word| named.contains(file_name(word)));
         match words {
@@ -72,9 +73,14 @@ fn why_script_fails(script: &str, folder: &Path) -> Option<String> {
                 }
             }
         }
-        named.extend(words.iter().skip(1).map(|word| file_name(word)));
+        named.extend(words.iter().skip(1).map(|word| file_name(word).to_owned()));
     }
     None
+}
+
+fn at_home(word: &str) -> String {
+    let parts = env::var("HOME").ok().zip(word.strip_prefix("~/"));
+    parts.map_or(word.into(), |(home, rest)| format!("{home}/{rest}"))
 }
 
 fn file_name(word: &str) -> &str {
@@ -103,6 +109,7 @@ fn why_not_started(words: &[String], folder: &Path) -> Option<String> {
     let skipped = match (name, operands) {
         ("sh", [option, script, ..]) if option == "-c" => return why_script_fails(script, folder),
         ("timeout", [limit, ..]) if !limit.starts_with('-') => 1,
+        ("nice", [option, _, ..]) if option == "-n" => 2,
         ("env", _) => {
             operands.iter().take_while(|word| word.contains('=') && !word.starts_with("PATH=")).count()
         }
@@ -190,6 +197,8 @@ mod tests {
             ("echo a; exec ./foreign", "no-such-language"),
             ("./good 2>&1 | no-such-filter", "no-such-filter"),
             ("timeout 5 ./absent $(date)", "not found"),
+            ("nice -n 5 ./absent", "not found"),
+            ("~/no-such-program", "not found"),
             ("sh absent.sh", "absent.sh"),
             ("cd sub && ./good", "not found"),
             ("cd absent && ./good", "folder"),

@@ -24,7 +24,7 @@ const HOW_TO_WAIVE: &str = "If something else watches shore, set `required = fal
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
     #[serde(deserialize_with = "crate::config::non_blank_command")]
-    command: Option<CommandLine>,
+    pub command: Option<CommandLine>,
     webhook: Option<Webhook>,
     /// Whether it is a fault to have no route.
     required: bool,

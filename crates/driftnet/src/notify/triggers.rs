@@ -12,7 +12,7 @@ use driftnet_release::{BoatId, TrackName, Version, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Notification, id_of, timers};
+use super::{Kind, Notification, chat, id_of, timers};
 use crate::status::{
     unreverted::{self, Unreverted},
     verdict::Logged,
@@ -39,9 +39,9 @@ pub struct Triggers {
     last_spells: BTreeMap<Kind, BTreeMap<u16, Occasion>>,
     #[serde(skip)]
     told_at: BTreeMap<Kind, Instant>,
-    /// Since when each boat has been listed as one that may still run a rolled-back version.
-    #[serde(skip)]
-    unreverted_since: BTreeMap<BoatId, Instant>,
+    /// Since when each boat has been listed as one that may still run a rolled-back version, in Unix seconds.
+    #[serde(default)]
+    unreverted_since: BTreeMap<u16, u64>,
     /// The fields above are the default track's. Each other track has its own here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     tracks: BTreeMap<TrackName, Self>,
@@ -160,24 +160,26 @@ impl Triggers {
             fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
         self.seen = Some(names);
         self.awaits_shared_log &= fleet.shores.iter().any(|shore| shore.log_error.is_some());
-        self.note_unreverted(&unreverted::all(fleet, releases), now);
+        self.note_unreverted(&unreverted::all(fleet, releases), unix_s);
         self.note_entries_of_spells(fleet);
-        self.note_spells(fleet, releases, now);
+        self.note_spells(fleet, releases, now, unix_s);
         found.extend(self.groups_due(fleet.track, now, unix_s));
         found
     }
 
-    fn note_unreverted(&mut self, groups: &[Unreverted], now: Instant) {
+    fn note_unreverted(&mut self, groups: &[Unreverted], unix_s: u64) {
         let boats = groups.iter().flat_map(|group| &group.boats);
-        self.unreverted_since =
-            boats.map(|&id| (id, *self.unreverted_since.get(&id).unwrap_or(&now))).collect();
-        self.told.retain(|(kind, id)| *kind != Kind::Unreverted || self.unreverted_since.contains_key(id));
+        // The clock may have been set back.
+        let since = |id| self.unreverted_since.get(&id).map_or(unix_s, |&since| unix_s.min(since));
+        self.unreverted_since = boats.map(|id| (id.0, since(id.0))).collect();
+        self.told.retain(|(kind, id)| *kind != Kind::Unreverted || self.unreverted_since.contains_key(&id.0));
     }
 
-    fn note_spells(&mut self, fleet: &FleetView, releases: &[ReleaseStatus], now: Instant) {
+    fn note_spells(&mut self, fleet: &FleetView, releases: &[ReleaseStatus], now: Instant, unix_s: u64) {
         let after = releases.iter().filter(|it| it.rolled_back).map(|it| it.version).max();
         for boat in &fleet.boats {
-            let Some(kind) = self.trouble(boat, now).filter(|&kind| self.told.insert((kind, boat.id))) else {
+            let Some(kind) = self.trouble(boat, unix_s).filter(|&kind| self.told.insert((kind, boat.id)))
+            else {
                 continue;
             };
             let entered = Sign::in_log(fleet, kind, boat.id);
@@ -236,7 +238,7 @@ impl Triggers {
         due.into_iter().map(tell).collect()
     }
 
-    fn trouble(&mut self, boat: &BoatView, now: Instant) -> Option<Kind> {
+    fn trouble(&mut self, boat: &BoatView, unix_s: u64) -> Option<Kind> {
         if boat.no_fallback == Some(Waiting::StopFailed) {
             return Some(Kind::CouldNotRevert);
         }
@@ -246,8 +248,8 @@ impl Triggers {
         if boat.report.as_ref().is_some_and(|report| report.state.running.is_some()) {
             self.told.retain(|&(kind, other)| other != boat.id || kind == Kind::Unreverted);
         }
-        let since = *self.unreverted_since.get(&boat.id)?;
-        (now - since >= timers::REVERT_REPORT_TIMEOUT).then_some(Kind::Unreverted)
+        let since = *self.unreverted_since.get(&boat.id.0)?;
+        (unix_s - since >= timers::REVERT_REPORT_TIMEOUT.as_secs()).then_some(Kind::Unreverted)
     }
 }
 
@@ -287,7 +289,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,
     };
-    let mut text = words::action(&entry.action);
+    let mut text = told_of(&entry.action);
     if !matches!(entry.action, AuditAction::Alerted(_)) {
         let label =
             words::label(releases, entry.version).map(|label| format!(" ({label})")).unwrap_or_default();
@@ -295,9 +297,18 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
     }
     let rollback = fleet.history.rollbacks.iter().find(|it| it.entry.version == entry.version);
     if let Some(judged) = rollback.and_then(|it| it.verdict.as_ref()).filter(|_| kind == Kind::Recalled) {
-        text = format!("{text}. The last verdict, {}", words::action(&judged.action));
+        text = format!("{text}. The last verdict, {}", told_of(&judged.action));
     }
     Some(Notification::on_track(fleet.track, kind, entry.unix_s, &text))
+}
+
+/// A verdict's cause quotes a boat, which may be captured. Its markup is disarmed in every form of a notification.
+fn told_of(action: &AuditAction) -> String {
+    let mut action = action.clone();
+    if let AuditAction::Judged { finding, .. } = &mut action {
+        finding.cause = finding.cause.as_deref().map(chat::inert);
+    }
+    words::action(&action)
 }
 
 #[cfg(test)]
@@ -437,6 +448,18 @@ mod tests {
         assert!(look(900, 2)[0].text.contains("may still run a rolled-back version: b2."));
         assert_eq!([look(2000, 2), look(2002, 1), look(2004, 2)], [[], [], []]);
         assert_eq!(kinds(look(2904, 2)), [Kind::Unreverted]);
+    }
+
+    #[test]
+    fn a_restart_does_not_put_that_off() {
+        let mut fleet = fleet(Vec::new(), &[(Some(2), None)]);
+        fleet.boats[0].rolled_back_stages.push(Version(2));
+        let mut triggers = Triggers::since(0);
+        let mut look_after_a_restart = |unix_s| {
+            triggers = serde_json::from_str(&serde_json::to_string(&triggers).unwrap()).unwrap();
+            kinds(triggers.look(&fleet, &[], Instant::now(), unix_s))
+        };
+        assert_eq!([0, 600, 900].map(&mut look_after_a_restart), [vec![], vec![], vec![Kind::Unreverted]]);
     }
 
     const STOPPED: (Option<u32>, Option<Waiting>) = (None, Some(Waiting::Stopped));

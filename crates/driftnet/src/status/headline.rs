@@ -63,7 +63,7 @@ pub fn is_fallback(facts: &Facts, version: Version) -> bool {
 }
 
 pub fn progress(facts: &Facts) -> Option<String> {
-    let as_of = if super::overview::may_be_old(facts.fleet) { LAST_KNOWN } else { "" };
+    let as_of = if facts.fleet.may_be_old.is_some() { LAST_KNOWN } else { "" };
     logged_progress(facts).map(|text| format!("{as_of}{text}"))
 }
 
@@ -111,7 +111,7 @@ impl<'a> Headline<'a> {
         percents.sort_by(f64::total_cmp);
         percents.dedup();
         let (tone, word, detail) = match standing(facts, release) {
-            (tone, word, _) if tone != Tone::Trouble && super::overview::may_be_old(fleet) => {
+            (tone, word, _) if tone != Tone::Trouble && fleet.may_be_old.is_some() => {
                 (Tone::Warning, "May be old", format!("{LAST_KNOWN}{word}."))
             }
             standing => standing,

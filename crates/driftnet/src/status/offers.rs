@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
 use driftnet_release::verdict::cohort_size;
-use driftnet_shore::{Alert, Order, Rollout, Shown};
+use driftnet_shore::{Alert, Order, Rollout, Shown, Unproven};
 use serde::Serialize;
 
 use super::{
@@ -27,8 +27,9 @@ pub struct Offer {
 
 pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
     let mut offers = Vec::new();
-    let is_current = !super::overview::may_be_old(facts.fleet);
-    if let Some(rollout) = facts.rollout().filter(|_| is_current || facts.fleet.shores.is_empty()) {
+    let is_current = facts.fleet.may_be_old.is_none();
+    let is_cut_off = matches!(facts.fleet.may_be_old, Some(Unproven::CutOff { .. }));
+    if let Some(rollout) = facts.rollout().filter(|_| !is_cut_off) {
         let staged = facts.live_release(rollout.version).map_or(0.0, |release| release.staged_percent);
         let next = rollout.plan.stages.iter().copied().find(|&percent| percent > staged);
         offers.push(if rollout.paused { resume(rollout, staged, next) } else { pause(rollout.version) });

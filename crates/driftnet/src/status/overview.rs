@@ -107,7 +107,7 @@ impl<'a> Overview<'a> {
         Self {
             alerts: fleet.alerts.iter().map(words::alert).collect(),
             caveats: caveats(fleet),
-            may_be_old: may_be_old(fleet),
+            may_be_old: fleet.may_be_old.is_some(),
             shores: super::shores::lines(fleet),
             instructions: super::instructions::lines(fleet),
             headline: Headline::new(&facts, subject),
@@ -126,14 +126,12 @@ impl<'a> Overview<'a> {
     }
 }
 
-pub fn may_be_old(fleet: &FleetView) -> bool {
-    fleet.restored || fleet.shores.first().is_some_and(|here| here.log_error.is_some())
-}
-
 fn caveats(fleet: &FleetView) -> Vec<String> {
-    let all = [
-        (fleet.restored, "Shore was restored or replaced, and may lack later releases and rollbacks."),
-        (!fleet.recovered, "Until it has compared records with a boat, shore signs only rollbacks."),
-    ];
-    all.into_iter().filter_map(|(applies, text)| applies.then_some(text.into())).collect()
+    let unmet = || {
+        (!fleet.recovered)
+            .then(|| "Until it has compared records with a boat, shore signs only rollbacks.".into())
+    };
+    let old =
+        fleet.may_be_old.as_ref().map(|why| format!("This may be old, because {why}; {}.", why.remedy()));
+    old.or_else(unmet).into_iter().collect()
 }

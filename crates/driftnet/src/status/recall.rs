@@ -60,7 +60,7 @@ impl Recall {
 
     /// A signed rollback comes by radio too, so it can be far ahead of the log.
     fn unlogged(fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Self> {
-        let is_awaited = |version| super::overview::may_be_old(fleet) || fleet.rollout_of(version).is_some();
+        let is_awaited = |version| fleet.may_be_old.is_some() || fleet.rollout_of(version).is_some();
         let newest = releases.iter().take_while(|it| it.rolled_back || it.staged_percent == 0.0);
         let mut versions = newest.filter(|it| it.rolled_back).map(|it| it.version);
         let version = versions.find(|&it| is_awaited(it) && rollback_of(fleet, it).is_none())?;

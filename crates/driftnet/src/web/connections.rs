@@ -29,7 +29,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::timers;
+use super::{local_user::Ends, timers};
 
 /// The most connections to each port. A browser opens six. A daemon usually has 1,024 descriptors.
 const MOST: usize = 64;
@@ -94,24 +94,32 @@ impl Port {
     async fn admit(self, stream: TcpStream, token: ShownToken) {
         // Without this option a reply is only slower.
         let _ = stream.set_nodelay(true);
+        let (Ok(own), Ok(peer)) = (stream.local_addr(), stream.peer_addr()) else { return };
+        let ends = Ends { own, peer };
         match self {
             Self::Plain { on_loopback, elsewhere } => {
-                let is_loopback = stream.local_addr().is_ok_and(|own| own.ip().to_canonical().is_loopback());
-                converse(stream, if is_loopback { on_loopback } else { elsewhere }, token).await;
+                let is_loopback = own.ip().to_canonical().is_loopback();
+                converse(stream, if is_loopback { on_loopback } else { elsewhere }, token, ends).await;
             }
             Self::Tls(tls, routes) => {
                 if let Ok(Ok(stream)) = timeout(timers::HEADER_TIMEOUT, tls.accept(stream)).await {
-                    converse(stream, routes, token).await;
+                    converse(stream, routes, token, ends).await;
                 }
             }
         }
     }
 }
 
-async fn converse(mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, token: ShownToken) {
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Router,
+    token: ShownToken,
+    ends: Ends,
+) {
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(token.clone());
+        request.extensions_mut().insert(ends);
         routes.call(request)
     });
     let mut http = http1::Builder::new();

@@ -1,6 +1,7 @@
 //! Finds out who is asking. The station itself then decides what their role allows.
 //!
-//! - Over HTTPS, a stranger gets only the dashboard's empty page. On loopback anyone may look at the dashboard and the metrics.
+//! - A stranger gets only the dashboard's empty page, and over plain HTTP the metrics. On loopback, root and the station's own
+//!   user may look at the dashboard with no token.
 //! - A token travels in a header and never in a cookie, so a browser cannot be tricked into sending it.
 //! - Another site can neither post here, nor frame the page, nor read it by pointing a name of its own at loopback.
 
@@ -51,7 +52,7 @@ pub enum Door {
 #[derive(Clone)]
 pub struct Visitor {
     pub who: Option<Who>,
-    pub may_look: bool,
+    pub is_plain: bool,
 }
 
 impl Session {
@@ -87,9 +88,7 @@ async fn admit(door: Door, access: &Access, mut request: Request, next: Next) ->
         shown.get_or_init(|| hash.clone());
     }
     let may_order = who.as_ref().is_some_and(|who| access.permit(who, Some(Role::Release)).is_ok());
-    request
-        .extensions_mut()
-        .insert(Visitor { may_look: who.is_some() || matches!(door, Door::Plain(_)), who });
+    request.extensions_mut().insert(Visitor { is_plain: matches!(door, Door::Plain(_)), who });
     Ok(([(MAY_ORDER, may_order.to_string())], panics::contain_future(next.run(request)).await?)
         .into_response())
 }

@@ -9,6 +9,7 @@
 
 mod connections;
 mod guard;
+mod local_user;
 mod metrics;
 mod picture;
 mod routes;

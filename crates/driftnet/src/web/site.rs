@@ -22,7 +22,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{runtime::Handle, sync::Semaphore, task, time::timeout};
 use utoipa::IntoParams;
 
-use super::{guard::Visitor, snapshots::Latest, timers};
+use super::{guard::Visitor, local_user::Ends, snapshots::Latest, timers};
 use crate::{
     Unanswered, Unfinished,
     api::{Access, bodies::BodyWriter},
@@ -80,12 +80,29 @@ impl FromRequestParts<Site> for Viewer {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, _: &Site) -> Result<Self, HttpError> {
-        parts
-            .extensions
-            .get::<Visitor>()
-            .filter(|it| it.may_look)
-            .map(|_| Self)
-            .ok_or_else(HttpError::no_token)
+        let Visitor { who, is_plain } = parts.extensions.get().ok_or_else(HttpError::no_token)?;
+        let may_look = match (who, parts.extensions.get::<Ends>()) {
+            (None, Some(&ends)) if *is_plain => {
+                // A stranger's requests must not take the threads that orders need.
+                static ONE_AT_A_TIME: Semaphore = Semaphore::const_new(1);
+                let turn = ONE_AT_A_TIME.acquire().await?;
+                task::spawn_blocking(move || (ends.is_from_the_owner(), turn).0).await?
+            }
+            _ => who.is_some(),
+        };
+        may_look.then_some(Self).ok_or_else(HttpError::no_token)
+    }
+}
+
+/// Admits whoever may read the metrics.
+pub struct Scraper;
+
+impl FromRequestParts<Site> for Scraper {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Site) -> Result<Self, HttpError> {
+        let visitor = parts.extensions.get::<Visitor>().filter(|it| it.is_plain || it.who.is_some());
+        visitor.map(|_| Self).ok_or_else(HttpError::no_token)
     }
 }
 

@@ -130,7 +130,14 @@ fn and_no_link_leads_either_command_to_another_file() {
     for (original, line) in
         [("shore", "backup made --config linked/driftnet.toml"), ("copy", "restore linked --out made")]
     {
-        for name in ["data/records.b", "data/lock", "data/current", "identity/licence", "identity/more"] {
+        for name in [
+            "data/records.b",
+            "data/lock",
+            "data/current",
+            "identity/licence",
+            "identity/more",
+            "identity/rollout-old.key",
+        ] {
             harbour.copy(original, "linked");
             let link = harbour.path("linked").join(name);
             let _ = fs::remove_file(&link);
@@ -466,6 +473,9 @@ fn a_damaged_file_of_the_audit_log_is_taken_from_the_second_place_or_named() {
     write("second", text);
     assert!(!harbour.warnings(&format!("backup copy {SHORE}")).contains("Warning"));
     assert_eq!(harbour.read(&format!("copy/data/{file}")), text);
+    fs::remove_file(harbour.path(format!("shore/data/{file}"))).unwrap();
+    harbour.at_shore("backup third");
+    assert_eq!(harbour.read(&format!("third/data/{file}")), text);
 }
 
 #[test]
@@ -511,4 +521,39 @@ fn a_damaged_key_of_the_backhaul_is_refused() {
     harbour.at_shore("backup first");
     fs::write(harbour.path("shore/identity/backhaul.key"), [0; 100]).unwrap();
     harbour.refused(&format!("backup copy {SHORE}"), &["no backup was made"]);
+}
+
+#[test]
+fn one_by_the_api_names_the_certificate_that_it_leaves_out() {
+    let harbour = Harbour::with_api(&["auk"]);
+    let config = harbour.read("shore/driftnet.toml") + "certificate = 'own.pem'\nkey = 'own.key'";
+    fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
+    ["shore/own.pem", "shore/own.key"].iter().for_each(|file| fs::write(harbour.path(file), file).unwrap());
+    let output = harbour.holder("ana", "admin").run("backup copy");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the API needs own.pem"), "{output:?}");
+}
+
+#[test]
+fn the_file_systems_own_folder_is_not_read() {
+    let harbour = Harbour::new(&["auk"]);
+    fs::create_dir(harbour.path("shore/data/lost+found")).unwrap();
+    symlink("anywhere", harbour.path("shore/data/lost+found/#12")).unwrap();
+    harbour.at_shore("backup copy");
+    assert!(!harbour.path("copy/data/lost+found").exists());
+}
+
+#[test]
+fn the_version_that_most_boats_run_is_named_too_if_it_is_lacking() {
+    let mut harbour = Harbour::with_boats_away(&["auk", "brant"]);
+    harbour.release(2);
+    harbour.publish(3);
+    harbour.at_shore("stage 3 --percent 50");
+    harbour.wait_for("shore", "built", 3);
+    harbour.stop("shore", Signal::TERM);
+    let mut remove = Command::new("sh");
+    remove
+        .args(["-c", "chmod -R u+w .; rm -r versions/2-* chunks/2-*"])
+        .current_dir(harbour.path("shore/data"));
+    assert!(remove.status().unwrap().success());
+    assert!(harbour.warnings(&format!("backup copy {SHORE}")).contains("and so does the backup: 2"));
 }

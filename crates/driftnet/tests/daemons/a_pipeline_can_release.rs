@@ -134,9 +134,7 @@ fn a_withdrawn_version_counts_as_recalled_and_its_successor_does_not() {
     harbour.at_shore("import fleet/amendments --withdraw");
     assert_eq!(harbour.run("rollout 2 wait --config shore/driftnet.toml").status.code(), Some(3));
 
-    let files = std::fs::read_dir(harbour.path("fleet")).unwrap().map(|file| file.unwrap().file_name());
-    let key = files.flat_map(|name| name.into_string()).find(|name| name.starts_with("release-")).unwrap();
-    harbour.at_shore(&format!("publish model2 --version 3 --key fleet/{key}"));
+    crate::a_withdrawal_counts_as_a_recall::publish_with_the_new_key(&harbour, 3);
     harbour.at_shore("stage 3 --percent 100");
     assert!(!harbour.at_shore("status").contains("Version 3 is recalled"));
 }

@@ -1,8 +1,20 @@
 //! What a rotation or a declaration leaves out stays used and forbidden, and holds up no rollback.
 
+use std::{
+    fs,
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::Duration,
+};
+
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::{a_withdrawal_counts_as_a_recall::rotate_and_free, harbour::Harbour};
+use crate::{
+    a_withdrawal_counts_as_a_recall::{publish_with_the_new_key, rotate_and_free},
+    api::paced_relay,
+    harbour::Harbour,
+};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 const ROTATE: &str = "rotate --fleet fleet --records records --json";
@@ -59,7 +71,7 @@ fn a_rollback_is_not_confirmed_while_a_later_release_has_its_number() {
     harbour.at_shore("export records --records-only");
     rotate_and_free(&harbour, "records", &[2]);
     harbour.at_shore("import fleet/amendments --withdraw");
-    harbour.at_shore("publish model2 --version 2 --key fleet/release-next.key");
+    publish_with_the_new_key(&harbour, 2);
     harbour.refused(&format!("import rollback {SHORE}"), &["driftnet rollback 2"]);
 }
 
@@ -204,4 +216,160 @@ fn a_spoilt_retired_key_blocks_no_rollback() {
     std::fs::write(harbour.path("shore/identity/rollout.key"), [0; 64]).unwrap();
     harbour.start("shore");
     harbour.at_shore("rollback 2");
+}
+
+#[test]
+fn a_release_that_was_signed_elsewhere_after_the_export_is_remembered() {
+    let harbour = shore_alone();
+    harbour.at_shore("export records --records-only");
+    harbour.write_model(2);
+    harbour.copy("fleet", "signer");
+    harbour
+        .at_shore("publish model2 --key signer/release.key --records records --base-model model1 --out two");
+    harbour.at_shore("import two");
+    harbour.at_shore("rollback 2");
+    harbour.ok(&format!("{ROTATE} root"));
+    harbour.at_shore("import fleet/amendments");
+    harbour.refused(&format!("publish model2 --key fleet/release.key {SHORE}"), &["very bytes of version 2"]);
+}
+
+#[test]
+fn a_rollback_after_the_export_is_remembered_even_if_it_comes_home_after_the_rotation() {
+    for imports in [["rollback", "fleet/amendments"], ["fleet/amendments --withdraw", "rollback"]] {
+        let harbour = shore_alone();
+        harbour.publish(2);
+        harbour.at_shore("export records --records-only");
+        harbour.ok(&format!("{ROTATE} root --withdraw unstaged"));
+        harbour.at_shore("rollback 2 --out rollback");
+        imports.iter().for_each(|file| _ = harbour.at_shore(&format!("import {file}")));
+        assert_version_2_is_remembered(&harbour, "fleet/release.key");
+    }
+}
+
+#[test]
+fn no_draft_hides_another_with_its_number() {
+    let harbour = shore_alone();
+    harbour.at_shore("export records --records-only");
+    for model in [2, 3] {
+        harbour.write_model(model);
+        harbour.at_shore(&format!("publish model{model} --key fleet/release.key --out draft{model}"));
+    }
+    harbour.ok(&format!("{ROTATE} root"));
+    harbour.at_shore("import fleet/amendments");
+    for model in [2, 3] {
+        harbour.refused(&format!("publish model{model} --key fleet/release.key {SHORE}"), &["of version 2"]);
+    }
+}
+
+#[test]
+fn an_upload_that_crosses_a_rotation_is_refused_and_leaves_no_trace() {
+    let harbour = Harbour::with_api(&["auk"]);
+    harbour.write_model_with_head(2, 1_000_000);
+    harbour.at_shore("export records --records-only");
+    harbour.ok(&format!("{ROTATE} root"));
+    let ((tell, halfway), (go_on, wait)) = (mpsc::channel(), mpsc::channel::<()>());
+    let wait = Arc::new(Mutex::new(wait));
+    let url = paced_relay(harbour.api_address("shore"), move |sent| {
+        if sent > 400_000 {
+            _ = (tell.send(()), wait.lock().unwrap().recv());
+        }
+    });
+    let (ci, line) = (harbour.holder("ci", "release"), "publish model2 --key fleet/release.key");
+    thread::scope(|scope| {
+        scope.spawn(|| ci.at(&url).refused(line, "rotated while"));
+        halfway.recv().unwrap();
+        // Shore must have begun to read the bundle.
+        thread::sleep(Duration::from_secs(5));
+        harbour.at_shore("import fleet/amendments");
+        drop(go_on);
+    });
+    assert!(!harbour.at_shore("status --audit").contains("published"));
+    assert!(ci.ok(line).contains("Signed version 2."));
+}
+
+#[test]
+fn a_stage_that_changed_what_is_watched_is_voided_only_on_purpose() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 100 --drop 0.04");
+    harbour.ok(&format!("{ROTATE} release"));
+    harbour.refused(&format!("import fleet/amendments {SHORE}"), &["the drop", "--withdraw"]);
+}
+
+#[test]
+fn a_spoilt_copy_of_the_new_rollout_key_is_noticed_before_the_rotation() {
+    let mut harbour = shore_alone();
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    let key =
+        harbour.read(json(&harbour.ok(&format!("{ROTATE} rollout")))["keys"]["rollout"].as_str().unwrap());
+    let import = format!("import fleet/amendments {SHORE}");
+    for copy in [&key[..20], &key] {
+        fs::write(harbour.path("shore/identity/rollout-new.key"), copy).unwrap();
+        harbour.stop("shore", Signal::TERM);
+        harbour.start("shore");
+        if copy != key {
+            harbour.refused(&import, &["rollout-new.key"]);
+        }
+    }
+    harbour.ok(&import);
+    harbour.at_shore("rollback 2");
+}
+
+#[test]
+fn a_number_that_was_skipped_as_withdrawn_is_not_taken_for_a_forgotten_one() {
+    let mut harbour = Harbour::empty(&["auk"]);
+    harbour.write_model(1);
+    harbour.ok("new-fleet fleet --model model1 --history 16");
+    harbour.ok("enrol --fleet fleet --out . auk");
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    harbour.ok(&format!("{ROTATE} root --withdraw 2"));
+    harbour.at_shore("import fleet/amendments --withdraw");
+    (3..=20).for_each(|version| harbour.publish(version));
+    harbour.at_shore("export later --records-only");
+    harbour.ok("rotate root --fleet fleet --records later");
+}
+
+/// Auk is off, so brant hears nothing of shore.
+#[test]
+fn an_islands_rollback_comes_home_beside_a_delta_that_was_withdrawn() {
+    let mut harbour = shore_alone();
+    harbour.start("brant");
+    harbour.publish(2);
+    harbour.publish(3);
+    harbour.at_shore("export records");
+    harbour.at_shore("rollback 2 --out rollback");
+    harbour.ok(&format!("{ROTATE} release --withdraw 3"));
+    harbour.at_shore("import fleet/amendments --withdraw");
+    for line in ["import records", "import rollback", "export island"] {
+        harbour.ok(&format!("{line} --config brant/driftnet.toml"));
+    }
+    harbour.at_shore("import island");
+    let newest = &harbour.status("shore")["releases"][0];
+    assert!(newest["version"] == 2 && newest["rolled_back"] == true, "{newest}");
+}
+
+#[test]
+fn an_older_order_for_every_track_ends_no_later_hold() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.wait_running("auk", 1);
+    harbour.at_shore("hold 0s --all --wait --timeout 2m");
+    harbour.at_shore("hold 6h auk --track default --wait --timeout 2m");
+    harbour.at_shore("export records --records-only");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} rollout")));
+    harbour.copy(rotated["keys"]["rollout"].as_str().unwrap(), "shore/identity");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    harbour.at_shore("import fleet/amendments");
+    add_sorter(&harbour);
+    harbour.wait_until("auk has confirmed the older order on the new track", || {
+        harbour.status("shore")["tracks"]["sorter"]["fleet"]["boats"][0]["report"]["health"]["shore_hold"]
+            .is_u64()
+    });
+    assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(5 * 3600));
 }

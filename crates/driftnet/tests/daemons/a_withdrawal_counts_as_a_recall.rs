@@ -66,19 +66,26 @@ pub fn rotate_and_free(harbour: &Harbour, export: &str, versions: &[u32]) {
     harbour.copy("fleet/release.key", "fleet/release-next.key");
     fs::write(harbour.path("fleet/release-next.key"), key.to_text().as_bytes()).unwrap();
     for folder in ["fleet", "shore/data"] {
-        fs::remove_file(harbour.path(folder).join("published-files")).unwrap();
+        fs::write(harbour.path(folder).join("published-files"), "").unwrap();
     }
 }
 
-fn publish_with_the_new_key(harbour: &Harbour, version: u32) {
-    publish_with(harbour, &format!("--version {version}"));
+pub fn publish_with_the_new_key(harbour: &Harbour, version: u32) {
+    publish_with(harbour, &format!("--version {version} --out successor"));
+    harbour.at_shore("import successor");
+    fs::remove_file(harbour.path("successor")).unwrap();
 }
 
+/// It signs away from shore, whose log would tell it that the number has been used.
 fn publish_with(harbour: &Harbour, options: &str) {
     let files = fs::read_dir(harbour.path("fleet")).unwrap().map(|file| file.unwrap().file_name());
     let key = files.flat_map(|name| name.into_string()).find(|name| name.starts_with("release-")).unwrap();
     harbour.write_model(9);
-    harbour.at_shore(&format!("publish model9 {options} --key fleet/{key}"));
+    harbour.at_shore("export latest --records-only");
+    harbour.at_shore(&format!(
+        "publish model9 {options} --key fleet/{key} --records latest --base 1 --base-model model1"
+    ));
+    fs::remove_file(harbour.path("latest")).unwrap();
 }
 
 #[test]

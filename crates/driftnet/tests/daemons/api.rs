@@ -152,3 +152,26 @@ pub fn lossy_relay(address: String, is_cut: impl Fn() -> bool + Clone + Send + '
     });
     url
 }
+
+/// Returns the URL of a relay to `address`. Before each piece of a request, it tells `pace` how much has gone before.
+pub fn paced_relay(address: String, pace: impl Fn(usize) + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind((address.split_once(':').unwrap().0, 0)).unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut shore, pace) = (TcpStream::connect(&address).unwrap(), pace.clone());
+            let (mut from, mut to) = (shore.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            thread::spawn(move || {
+                let (mut buffer, mut sent) = ([0; 16 << 10], 0);
+                while let Ok(len @ 1..) = client.read(&mut buffer) {
+                    pace(sent);
+                    shore.write_all(&buffer[..len])?;
+                    sent += len;
+                }
+                shore.shutdown(Shutdown::Write)
+            });
+        }
+    });
+    url
+}

@@ -251,3 +251,21 @@ fn a_certificate_that_is_out_of_date() {
         );
     }
 }
+
+#[test]
+fn a_notification_command_or_an_address_that_cannot_work_is_named() {
+    let harbour = Harbour::new(&["auk"]);
+    for (radio, cause) in [
+        (
+            "bind = '127.0.0.1:1'\nneighbours = ['127.0.0.1:2']\n[notify]\ncommand = './absent'",
+            "is not found",
+        ),
+        ("bind = '127.0.0.1:0'\nneighbours = ['127.0.0.1:2']", "port 0"),
+        ("bind = '127.0.0.1:1'\nneighbours = ['192.0.2.1:2']", "loopback"),
+    ] {
+        harbour.configure_radio("shore", &format!("kind = 'links'\n{radio}"));
+        let output = harbour.run("doctor --no-radio --config shore/driftnet.toml");
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(said.lines().any(|line| line.starts_with("PROBLEM") && line.contains(cause)), "{said}");
+    }
+}

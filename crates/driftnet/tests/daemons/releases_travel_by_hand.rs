@@ -71,3 +71,32 @@ fn a_track_is_added_with_less_memory_than_its_model_takes() {
     assert!(output.status.success(), "{output:?}");
     assert!(fs::metadata(harbour.path("fleet/sorter.track")).unwrap().len() > 200_000_000);
 }
+
+#[test]
+fn an_export_brings_back_an_island_that_has_missed_more_deltas_than_a_boat_keeps() {
+    let mut harbour = Harbour::with_boats_away(&["auk", "brant"]);
+    (2..=17).for_each(|version| harbour.publish(version));
+    harbour.release(18);
+    harbour.at_shore("export recent --after 9");
+    harbour.at_shore("export everything");
+    harbour.stop("shore", Signal::TERM);
+    ["auk", "brant"].iter().for_each(|boat| harbour.start(boat));
+    harbour.wait_running("brant", 1);
+    let import = |file| harbour.warnings(&format!("import {file} --config brant/driftnet.toml"));
+    let warnings = [import("recent"), import("everything")];
+    ["auk", "brant"].iter().for_each(|boat| harbour.wait_running(boat, 18));
+    assert_eq!(warnings.map(|it| it.contains("do not lead from a model that this boat has")), [true, false]);
+}
+
+#[test]
+fn two_bundles_in_one_upload_are_not_called_saved() {
+    let harbour = Harbour::with_api(&["auk"]);
+    let bundles = [2, 3].map(|version| {
+        harbour.publish(version);
+        harbour.at_shore(&format!("rollback {version} --out {version}.bundle"));
+        fs::read(harbour.path(format!("{version}.bundle"))).unwrap()
+    });
+    fs::write(harbour.path("both"), bundles.concat()).unwrap();
+    let (status, problem) = harbour.holder("ci", "release").curl("POST /v1/releases", "@both");
+    assert!(status == 500 && problem.to_string().contains("another bundle is joined"), "{status} {problem}");
+}

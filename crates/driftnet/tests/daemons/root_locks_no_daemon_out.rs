@@ -175,3 +175,22 @@ fn nor_its_own_from_a_data_folder_that_was_copied_with_its_owner() {
     chown(harbour.path("auk/identity/frame.key"), Some(0), Some(0)).unwrap();
     harbour.start("auk");
 }
+
+#[test]
+fn another_user_needs_the_full_address_to_read_the_dashboard() {
+    let Some(mut harbour) = installed() else { return };
+    harbour.start("shore");
+    let link = harbour.at_shore("dashboard");
+    let (site, token) = link.trim().split_once('#').unwrap();
+    let status = |user, path: &str, token: Option<&str>| {
+        let mut curl = Command::new("curl");
+        curl.uid(user).args(["-s", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"]);
+        curl.args(token.into_iter().flat_map(|token| ["--oauth2-bearer", token]));
+        String::from_utf8(curl.arg(format!("{site}{path}")).output().unwrap().stdout).unwrap()
+    };
+    harbour.wait_until("shore's own user can read it", || status(0, "v1/fleet", None) == "200");
+    for path in ["v1/fleet", "overview"] {
+        assert_eq!([status(USER, path, None), status(USER, path, Some(token))], ["401", "200"]);
+    }
+    assert_eq!(status(USER, "metrics", None), "200");
+}

@@ -582,3 +582,20 @@ fn a_recall_is_told_even_if_the_queue_and_the_second_place_are_both_gone() {
     harbour.start("shore");
     assert_the_first_recall_is_told(&harbour);
 }
+
+#[test]
+fn a_boats_markup_reaches_no_form_of_a_notification() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    harbour.configure("shore", &format!("[notify]\n{}", COMMAND.replace("_TEXT", "_TEXT $DRIFTNET_JSON")));
+    let health =
+        r#"health = '[ $DRIFTNET_VERSION = 1 ] && echo 0.95 || { echo "<!here> @all" >&2; false; }'"#;
+    for boat in ["auk", "brant"] {
+        harbour.configure(boat, &format!("[detector]\n{health}\nhealth_every = '1s'"));
+    }
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 50,100 --soak 6s");
+    wait_woken(&harbour, "!here");
+    let woken = harbour.read("shore/woken");
+    assert!(!woken.contains(['<', '@']), "{woken}");
+}

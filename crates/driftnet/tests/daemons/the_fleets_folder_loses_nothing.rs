@@ -89,3 +89,24 @@ fn each_folder_that_a_command_makes_on_the_way_is_synced() {
     assert!(harbour.run_with(disk.driftnet(), "new-fleet outer/inner/fleet --model model1").status.success());
     assert!(syncs[0].struck() > syncs[1].struck(), "nothing synced the name of the inner folder");
 }
+
+#[test]
+fn an_enrolment_by_count_asks_to_be_repeated_only_if_that_adds_no_more_boats() {
+    let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.copy("fleet", "fleet.new");
+    let line = "enrol --fleet fleet --out boats --link --count 2";
+    for nth in 1.. {
+        ["fleet", "boats"].iter().for_each(|folder| _ = fs::remove_dir_all(harbour.path(folder)));
+        harbour.copy("fleet.new", "fleet");
+        let fault = disk.fault_at(nth..=nth, Calls::SYNC, "boats", EIO);
+        let code = harbour.run_with(disk.driftnet(), line).status.code();
+        if fault.struck() == 0 {
+            assert!(nth > 1);
+            break;
+        }
+        if !matches!(code, Some(0 | 6)) {
+            harbour.ok(line);
+        }
+        assert_eq!(fs::read_dir(harbour.path("boats")).unwrap().count(), 2, "sync {nth}");
+    }
+}

@@ -406,3 +406,16 @@ fn oversized_and_endless_requests_are_refused_and_a_rollback_passes_them() {
         assert_eq!(answer_of(upload.wait_with_output().unwrap()).0, 409);
     }
 }
+
+#[test]
+fn an_upload_may_take_long_over_one_part() {
+    let harbour = Harbour::with_api(&["auk"]);
+    harbour.write_model_with_head(2, 4_500_000);
+    let url = crate::api::paced_relay(harbour.api_address("shore"), |sent| {
+        if (2_700_000..3_400_000).contains(&sent) {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+    });
+    let said = harbour.holder("ci", "release").at(&url).ok("publish model2 --key fleet/release.key");
+    assert!(said.contains("Signed version 2."));
+}

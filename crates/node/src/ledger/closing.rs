@@ -128,6 +128,8 @@ impl Ledger {
         let is_withdrawn = |gap: &RangeInclusive<Version>| {
             let has = |all: &RangeInclusive<Version>| all.contains(gap.start()) && all.contains(gap.end());
             withdrawn.iter().any(|it| matches!(it, Withdrawal::Versions(versions) if has(versions)))
+                || (gap.start().0..=gap.end().0)
+                    .all(|it| self.trust().has_withdrawn(self.track(), Version(it)))
         };
         gaps.filter(|gap| !gap.is_empty() && !is_withdrawn(gap)).collect()
     }

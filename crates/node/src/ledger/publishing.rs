@@ -7,6 +7,8 @@ use super::Ledger;
 /// Why the records do not allow a release or a rotation, and what the operator should do instead.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LedgerError {
+    #[error("the fleet's keys were rotated while it was being handed in; sign it again")]
+    RotatedMeanwhile,
     #[error("version {version} does not rise: the newest so far is {newest}, so publish a higher one")]
     DoesNotRise { version: Version, newest: Version },
     #[error(

@@ -106,6 +106,7 @@ impl Node {
     pub fn held_records(&self, ticket: Ticket) -> Result<Vec<Verified<Record>>, LedgerError> {
         let mut held = self.submissions.held.iter().flatten();
         let held = held.find(|it| it.ticket == ticket).expect("the ticket came with a notice");
+        self.check_still_upheld(&held.records)?;
         if let Some(release) =
             held.delta.as_ref().filter(|it| self.ledgers.releases().all(|known| known != *it))
         {

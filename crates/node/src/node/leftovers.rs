@@ -39,6 +39,14 @@ impl Leftovers {
 }
 
 impl Node {
+    /// Call every few seconds while the next part of a bundle is arriving. What has come of it stays meanwhile.
+    pub fn expect_more(&mut self, now: Time) {
+        let until = now + timers::UPLOAD_EXPIRY;
+        self.submissions.open_until = until;
+        let deadlines = self.leftovers.0.iter_mut().filter_map(|(_, at)| at.as_mut());
+        deadlines.filter(|at| **at > now).for_each(|at| *at = until.max(*at));
+    }
+
     pub(super) fn clear_leftovers(&mut self) {
         let has_come = |(release, at): &(Release, _)| {
             *at == Some(Time::NEVER) && self.ledgers.releases().any(|known| known == release)

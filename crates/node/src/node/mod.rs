@@ -292,6 +292,7 @@ impl Node {
             Done::ListVolumes(names) => out.notice(Notice::VolumesListed(names)),
             Done::ReadVolume(file) => out.notice(Notice::VolumeRead(file)),
             Done::SaveDelta(release, result) => {
+                self.submissions.open_until = now + timers::UPLOAD_EXPIRY;
                 self.leftovers.handle_saved(now, &release, result.is_ok());
                 if let Some(submission) = self.submissions.handle_delta_saved(out, release, result) {
                     self.save_submission(submission);

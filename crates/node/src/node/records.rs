@@ -1,7 +1,7 @@
 //! How a record enters a node, from a neighbour or the operator, and reaches the disk.
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, Content, Part, Record, Release, TrackName, Verified, Version};
+use driftnet_release::{BoatId, Content, Part, Record, Release, TrackName, Verified, VerifyError, Version};
 use driftnet_store::{Contents, Job, JobError, Past};
 
 use super::Node;
@@ -71,7 +71,20 @@ impl Node {
         }
     }
 
+    /// The records were verified as their upload began, and a rotation may have come since. None refuses a rollback.
+    pub(super) fn check_still_upheld(&self, records: &[Verified<Record>]) -> Result<(), LedgerError> {
+        let trust = self.ledgers.trust();
+        let is_outdated = |it: &Verified<Record>| {
+            !trust.upholds(it) && matches!(trust.verify(it.bytes.clone()), Err(VerifyError::Outdated))
+        };
+        let is_refused = records.iter().any(is_outdated) && !records.iter().any(|it| is_urgent(it));
+        if is_refused { Err(LedgerError::RotatedMeanwhile) } else { Ok(()) }
+    }
+
     pub(super) fn save_submission(&mut self, Submission { ticket, records, delta }: Submission) {
+        if let Err(error) = self.check_still_upheld(&records) {
+            return self.out.answer(ticket, Err(error.to_string()));
+        }
         let urgency =
             if records.iter().any(|it| is_urgent(it)) { Urgency::Urgent } else { Urgency::Refusable };
         let is_known = |record: &Verified<Record>| {

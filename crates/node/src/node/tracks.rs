@@ -12,6 +12,7 @@ use crate::{
     ledger::Ledger,
     output::{Answer, Hook},
     reports::{Reporter, wanted_metrics},
+    retention::Retention,
     track::{Demand, Shared, Track},
 };
 
@@ -173,6 +174,13 @@ impl Node {
         };
         let Demand { wants, mut on_disk } = Demand::merge(tracks.iter_mut().map(review).collect());
         on_disk.extend(&self.spares.at_work_on);
+        if link.now < self.submissions.open_until && !link.id.is_shore() {
+            // A bundle's old deltas come one by one, and lead nowhere until the last is here.
+            for track in tracks.iter() {
+                let lacking = ledger_of(track).in_demand(Retention::SHORE.shelved).into_iter();
+                on_disk.extend(lacking.take_while(|release| !track.installed().has(release)));
+            }
+        }
         let models: Vec<_> = tracks.iter().flat_map(|it| it.installed().servable(ledger_of(it))).collect();
         table.arrange(link, out, wants, &on_disk, &models, gossip.awake());
         transfer.cache.keep_only(|stream| table.is_owned(stream));

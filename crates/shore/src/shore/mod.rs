@@ -32,7 +32,6 @@ use driftnet_node::{Node, Notice, Output, Outputs, Settings};
 use driftnet_release::{BoatId, Report, TrackName};
 use driftnet_store::Contents;
 
-pub use self::recovery::notes_of_restore;
 use self::{
     alerts::Troubles,
     cluster::Cluster,
@@ -42,6 +41,7 @@ use self::{
     rollout::Judging,
     tracks::OtherTracks,
 };
+pub use self::{desk::Listed, recovery::notes_of_restore};
 use crate::{
     backhaul::Backhaul,
     delivery::Tracker,

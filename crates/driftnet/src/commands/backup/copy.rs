@@ -122,15 +122,18 @@ impl Walk<'_> {
             is_checked,
             "it is a link, and none of shore's keys; put the file itself there, or remove it"
         );
-        files::create(&self.to.join(place), &bytes, files::SECRET)
+        files::create(&self.to.join(place), &bytes, files::SECRET)?;
+        // Shore passes over a rollout key that it cannot read, so the check of the whole copy would too.
+        identity::ensure_sound_if_rollout_key(&self.to.join(place)).context("it is a link, and not to a key")
     }
 }
 
-/// Whether this is unfinished work, or the dashboard's token. Inside a version, such names are the model's own.
+/// Whether this is unfinished work, the dashboard's token, or the file system's own folder.
+/// Inside a version, such names are the model's own.
 fn is_temporary(place: &Path) -> bool {
     let is_the_stores =
         ["", CHUNKS, VERSIONS, AUDIT].iter().any(|folder| place.parent() == Some(folder.as_ref()));
-    place == Path::new(web::LINK_FILE)
+    [web::LINK_FILE, "lost+found"].map(Path::new).contains(&place)
         || is_the_stores && place.extension().is_some_and(|ending| ending == "draft")
 }
 

@@ -38,7 +38,7 @@ pub fn mend_audit_files(data: &Path, second: Option<&impl AsRef<Path>>) -> Resul
     }))
 }
 
-/// Names each track's newest version and newest staged one, if the copy can build it from nothing that it holds.
+/// Names each track's newest version and those that boats are to run, if the copy can build them from nothing that it holds.
 pub fn models(contents: &Contents) -> Option<String> {
     let ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
     let mut lacking = Vec::new();
@@ -55,7 +55,9 @@ pub fn models(contents: &Contents) -> Option<String> {
                 std::iter::successors(Some(release), |it| ledger.base_of(it).filter(|_| has_delta(it)));
             bases.any(|it| it == Release::blank() || held.is_some_and(|held| held.built.contains(it)))
         };
-        let needed = ledger.on_trial().map(|(release, _)| release).into_iter().chain([ledger.newest_live()]);
+        let for_all = ledger.live().find(|it| ledger.is_staged_for_all(it)).map(|it| it.version);
+        let staged = ledger.staged().map(|(release, _)| release).filter(|it| Some(it.version) >= for_all);
+        let needed = Vec::from_iter(staged).into_iter().rev().chain([ledger.newest_live()]);
         lacking.extend(needed.filter(|release| !can_build(release)));
     }
     lacking.dedup();

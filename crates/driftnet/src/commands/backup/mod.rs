@@ -56,7 +56,7 @@ impl Backup {
             "Backed up shore, without its keys.".into()
         } else {
             let (data, warnings) = make(&self.station.local.config_as_written()?, draft.path())?;
-            warnings.into_iter().for_each(warn);
+            warnings.into_iter().chain(gaps::api_files(draft.path())).for_each(warn);
             busy("Listing", || sums::write(draft.path()))?;
             let key = identity::find_key(
                 &draft.path().join(config::IDENTITY),
@@ -87,14 +87,17 @@ fn make(config: &Config, folder: &Path) -> Result<(Data, Vec<String>)> {
     let check = || {
         let copy = Config::load(&folder.join(config::FILE_NAME))?;
         backhaul::check(&copy, identity::Nameplate::of_shore(&copy.identity)?.number)?;
-        verify(folder, remembered.unwrap_or_default())
+        verify(folder, remembered.as_ref().cloned().unwrap_or_default())
     };
     let data = busy("Verifying", check).context(
         "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
     )?;
+    if remembered.is_ok_and(|it| !it.is_foreign(&data.contents.trust)) {
+        data.store.take_volumes(&RealDisk::only_to_read(&config.second))?;
+    }
     let volumes =
         gaps::mend_audit_files(&folder.join(config::DATA), warning.is_none().then_some(&config.second))?;
-    let warnings = [warning, volumes, gaps::models(&data.contents), gaps::api_files(folder)];
+    let warnings = [warning, volumes, gaps::models(&data.contents)];
     Ok((data, warnings.into_iter().flatten().collect()))
 }
 

@@ -26,9 +26,10 @@ const NOTE: &str = "README";
 /// Shore's end.
 pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
     let copy = tempfile::tempdir().context("shore cannot make a temporary folder")?;
-    let (data, warnings) = make(config, copy.path())?;
+    let (data, mut warnings) = make(config, copy.path())?;
     let summary = super::summary(&data);
     remove_keys(config, copy.path())?;
+    warnings.extend(super::gaps::api_files(copy.path()));
     let note = format!(
         "This backup of {summary}, has no keys. Before you restore it, copy shore's identity folder into it.\n{}",
         warnings.join("\n")

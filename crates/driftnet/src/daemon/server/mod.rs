@@ -58,6 +58,8 @@ pub enum VerifiedRequest {
     Submit(BundlePart, Caller),
     Hold(Duration),
     Doubt(Version),
+    /// The next part of a bundle is arriving.
+    ExpectMore,
     FileList(file_list::Lines),
     /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
     IsSaved,
@@ -180,10 +182,7 @@ impl Server {
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
-            Request::FileList(lines) => {
-                let path = self.config.data.join(file_list::NAME);
-                ask(VerifiedRequest::FileList(timed::briefly(move || file_list::merge(&path, lines))?))
-            }
+            Request::FileList(lines) => ask(VerifiedRequest::FileList(self.merge_file_list(lines)?)),
             Request::Dashboard => {
                 let link = self.dashboard.clone();
                 link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")

@@ -1,22 +1,46 @@
 //! A bundle on its way into the station, a part at a time.
 
-use std::{collections::BTreeSet, os::unix::net::UnixStream};
+use std::{
+    io::{self, Read},
+    os::unix::net::UnixStream,
+    time::Instant,
+};
 
 use anyhow::{Result, ensure};
 use driftnet_node::Ledgers;
 use driftnet_release::{Content, Record, ReleaseId, Rollback};
+use driftnet_shore::Listed;
 
 use super::{Server, VerifiedRequest};
 use crate::{
     BundleReader,
     control::{self, Reply, Request, Unanswered},
     daemon::timers,
+    file_list::{self, Lines},
+    timed,
 };
 
 const NOT_AMENDING: &str =
     "the bundle changes the fleet's keys, boats, tracks or labels; hand it in with `driftnet import`";
 const PARTLY_DONE: &str =
     "the records at the start of the file have taken effect, and the rest of it is refused; import it again";
+
+/// Reads a bundle, and tells the station now and then that it is still arriving. One part may take many minutes.
+struct Upload<'a> {
+    server: &'a Server,
+    stream: &'a UnixStream,
+    told_at: Instant,
+}
+
+impl Read for Upload<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.told_at.elapsed() >= timers::UPLOAD_NOTICE_INTERVAL {
+            self.told_at = Instant::now();
+            self.server.ask(self.stream, VerifiedRequest::ExpectMore).map_err(io::Error::other)?;
+        }
+        self.stream.read(buffer)
+    }
+}
 
 impl Server {
     pub(super) fn submit(&self, stream: &UnixStream, call: &control::Call) -> Result<Reply> {
@@ -33,8 +57,11 @@ impl Server {
     /// Each part of the bundle has taken effect before the next is read.
     fn submit_parts(&self, stream: &UnixStream, call: &control::Call, has_begun: &mut bool) -> Result<Reply> {
         let known = control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
-        let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
-        let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
+        let mut bundle = BundleReader::new(
+            Upload { server: self, stream, told_at: Instant::now() },
+            Some(known.trust().clone()),
+        )?;
+        let mut reply = Reply::Done;
         while let Some(part) = bundle.next_part()? {
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
@@ -46,21 +73,27 @@ impl Server {
             );
             // The token may be revoked during a long upload.
             let caller = self.access.permit(&call.who, call.request.role())?;
-            releases.extend(
-                part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
-            );
+            let release = part.records.first().and_then(|it| Some(it.content.release()?.id()));
             match self.ask(stream, VerifiedRequest::Submit(part, caller))? {
                 unsynced @ Reply::Unsynced(_) => reply = unsynced,
                 last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
                 _ => {}
             }
-            *has_begun |= is_news;
+            let completed = release.filter(|_| !is_records && bundle.is_between_deltas());
+            completed.filter(|_| !bundle.is_export()).map(|it| self.ensure_taken(stream, it)).transpose()?;
+            *has_begun |= is_news || completed.is_some();
         }
-        if !bundle.is_export() && !releases.is_empty() {
-            self.ensure_taken(stream, &releases)?;
+        for rollback in bundle.fulfilled() {
+            self.ensure_not_live(stream, rollback)?;
+            let line = Listed::RolledBack(rollback.epoch, rollback.version).line(known.of(rollback.track)?);
+            self.merge_file_list([line].into())?;
         }
-        bundle.fulfilled().iter().try_for_each(|rollback| self.ensure_not_live(stream, rollback))?;
         Ok(reply)
+    }
+
+    pub(super) fn merge_file_list(&self, lines: Lines) -> Result<Lines> {
+        let path = self.config.data.join(file_list::NAME);
+        timed::briefly(move || file_list::merge(&path, lines))
     }
 
     /// Version 0.2.0 let a later release take a withdrawn number, and an earlier rollback does not forbid that release.
@@ -79,12 +112,14 @@ impl Server {
         Ok(())
     }
 
-    /// Fails unless the ledger now has each of the `releases`. The node also confirms a part that leaves its delta
+    /// Fails unless the ledger now has the release. The node also confirms a part that leaves its delta
     /// unfinished, as the last part does if another command's failure has cleared the first ones away.
-    fn ensure_taken(&self, stream: &UnixStream, releases: &BTreeSet<ReleaseId>) -> Result<()> {
+    fn ensure_taken(&self, stream: &UnixStream, release: ReleaseId) -> Result<()> {
         let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
-        let known = ledgers.releases().map(|release| release.id()).collect();
-        ensure!(releases.is_subset(&known), "some of its delta has been cleared away meanwhile; try again");
+        ensure!(
+            ledgers.releases().any(|it| it.id() == release),
+            "some of its delta has been cleared away meanwhile; try again"
+        );
         Ok(())
     }
 }

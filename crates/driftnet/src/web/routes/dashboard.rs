@@ -12,7 +12,7 @@ use driftnet_shore::Order;
 use super::orders::{Obeyed, obey};
 use crate::web::{
     metrics::CONTENT_TYPE as OPEN_METRICS,
-    site::{HttpError, Input, MayRelease, OnTrack, Site, Viewer},
+    site::{HttpError, Input, MayRelease, OnTrack, Scraper, Site, Viewer},
 };
 
 const JSON: &str = "application/json";
@@ -77,6 +77,6 @@ pub async fn order(MayRelease(holder): MayRelease, Input(order): Input<Order>) -
     get, path = "/metrics", tag = "dashboard",
     responses((status = 200, description = "OpenMetrics text.", body = String))
 )]
-pub async fn metrics(_: Viewer, State(site): State<Site>) -> impl IntoResponse {
+pub async fn metrics(_: Scraper, State(site): State<Site>) -> impl IntoResponse {
     site.latest.metrics().map(|text| ([(CONTENT_TYPE, OPEN_METRICS)], text))
 }

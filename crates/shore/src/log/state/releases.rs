@@ -16,7 +16,7 @@ use crate::{
 /// These bound the size of a snapshot.
 const MOST_RELEASES: usize = 64;
 const MOST_ROLLBACKS: usize = 16;
-const MOST_FILES: usize = 128;
+const MOST_FILES: usize = 256;
 const MOST_AMENDMENTS: usize = 256;
 /// A verdict is large, and only the last few releases are still being judged.
 const MOST_VERDICTS: usize = 8;
@@ -32,7 +32,7 @@ pub(crate) struct Releases {
     amendments_from_here: BTreeSet<u32>,
     /// The latest rollback of each version, oldest first.
     pub rollbacks: Vec<PastRollback>,
-    /// A line for each large file that the latest releases brought in, oldest first.
+    /// What `publish` must know of the latest releases, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub introduced: Vec<String>,
 }

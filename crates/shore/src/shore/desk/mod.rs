@@ -13,6 +13,7 @@ use driftnet_base::Time;
 use driftnet_node::Ticket;
 use driftnet_release::{TrackName, Version};
 
+pub use self::introduced::Listed;
 use self::queue::{Pending, Queue};
 use super::Shore;
 use crate::{

@@ -9,7 +9,7 @@ use std::{
 };
 
 use driftnet_node::Ticket;
-use driftnet_release::{BitSet, BoatId, Hold, Instruction, Roster, TrackName};
+use driftnet_release::{BitSet, BoatId, Hold, Instruction, Roster, Task, TrackName};
 
 use crate::{
     log::AuditAction,
@@ -103,18 +103,38 @@ impl Shore {
         if self.state.instructions.standing.is_empty() {
             return Vec::new();
         }
-        let mut owed: BTreeSet<_> = self.logs_to_ask_for(fleet).into_iter().collect();
-        owed.extend(self.unconfirmed(TrackName::DEFAULT, fleet, &self.reports));
+        let mut by_track =
+            vec![(TrackName::DEFAULT, self.unconfirmed(TrackName::DEFAULT, fleet, &self.reports))];
         for (&track, (roster, parts)) in self.other_tracks.keys().zip(self.other_tracks()) {
-            owed.extend(self.unconfirmed(track, &roster, &parts.reports));
+            by_track.push((track, self.unconfirmed(track, &roster, &parts.reports)));
         }
-        let standing = self.state.instructions.standing.iter();
-        let open = standing.filter_map(|it| it.only_for(|boat| owed.contains(&(boat, it.number))));
-        in_turn(open.collect(), self.verdict_clock().0, room.min(MOST_BYTES))
+        let mut owed = BTreeSet::from_iter(self.logs_to_ask_for(fleet));
+        owed.extend(by_track.iter().flat_map(|(_, owed)| owed));
+        let (mut open, mut held_since) = (Vec::new(), BTreeSet::new());
+        for order in self.state.instructions.standing.iter().rev() {
+            // After a rotation, a boat takes whatever order it hears. So none is listed for a track on which it is replaced.
+            let is_for_all = matches!(order.task, Task::Hold(Hold { track: None, .. }));
+            let is_split = |boat| is_for_all && held_since.contains(&boat);
+            open.extend(order.only_for(|boat| !is_split(boat) && owed.contains(&(boat, order.number))));
+            let Task::Hold(hold) = order.task else { continue };
+            for (track, owed) in &by_track {
+                let mut part = order.only_for(|boat| is_split(boat) && owed.contains(&(boat, order.number)));
+                part.iter_mut().for_each(|it| it.task = Task::Hold(Hold { track: Some(*track), ..hold }));
+                open.extend(part);
+            }
+            held_since.extend(order.boats());
+        }
+        open.reverse();
+        in_turn(open, self.verdict_clock().0, room.min(MOST_BYTES))
     }
 
     /// Each boat that has not confirmed its latest hold on the track, with that hold's number.
-    fn unconfirmed(&self, track: TrackName, roster: &Roster, reports: &ReportTable) -> Vec<(BoatId, u32)> {
+    fn unconfirmed(
+        &self,
+        track: TrackName,
+        roster: &Roster,
+        reports: &ReportTable,
+    ) -> BTreeSet<(BoatId, u32)> {
         let holds = self.state.instructions.holds(track, self.verdict_clock().0).into_iter();
         let is_owed =
             |&(boat, number): &_| roster.get(boat).is_some() && !has_confirmed(reports, boat, number);
