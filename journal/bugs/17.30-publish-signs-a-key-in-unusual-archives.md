@@ -1,16 +1,14 @@
-# `publish` signs a key in some zip and zstd files
+# `publish` signs a key in some rare archives
 
-**Found by** an independent check of status and publishing, on real daemons.
+**Found by** an independent check of status and publishing.
 
 **How it showed.** A model was signed with the release key in a zip with LZMA members, and in a zip behind a `#!` line.
-A key also passed, in one run each, in the output of `pzstd` and of `zstd --long=30`, and as PKCS #8 DER with an empty
-password. Release 0.2.0 signs such files too.
+A key also passed in the output of `pzstd` and of `zstd --long=30`, and as PKCS #8 DER with an empty password.
 
-**Cause.** In `secrets/packed.rs` of `driftnet`, from [fix 17.3](17.3-publish-signs-a-packed-key.md), `Form::of` knows a
-file only by its first bytes, and `in_zip` has no reader for LZMA. What does not unpack is taken to hold no key.
+**Cause.** A file was known only by a few first bytes, and what did not unpack was taken to hold no key.
 
-**State.** Open, with no attempt yet. The search could know a zip by the directory at its end, read LZMA members, pass
-over zstd's skippable frames and allow its long windows. The DER file has not been traced, and only the two kinds of zip
-have a test.
+**Fix.** The search reads LZMA members, looks for a zip at the end of a script or a program, and takes zstd's skippable
+frames and long windows. A key that is encrypted, even with an empty password, or in a format such as 7z, is still not
+found.
 
-**Test.** `publish_signs_a_key_in_some_zip_files`, in `verify/open-bugs/test_publishing.py`, is expected to fail.
+**Test.** `nor_in_an_archive_or_behind_a_link`. The long window has no test.

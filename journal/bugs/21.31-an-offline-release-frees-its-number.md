@@ -1,20 +1,13 @@
-# 21.31: a rolled-back version runs again, with the same number and bytes
-
-This bug is open, and no fix was attempted.
+# A release that was signed offline after a rotation's export can run again after its rollback
 
 **Found by** an independent check of key rotation.
 
-**How it showed.** Version 2 was signed away from shore and imported after a rotation's export, which the runbook
-advises against. It ran and was rolled back, and the rotation was then imported without a question. With the new release
-key in another folder, `publish` signed the same bytes as version 2 again, unasked. Once that was staged, the boat that
-had seen the rollback ran it. Shore and its list of releases were intact.
+**How it showed.** Version 2 was signed away from shore and imported after a rotation's export. It was rolled back, and
+the rotation was imported. `publish` then signed the same bytes as version 2 again, unasked.
 
-**Cause,** from reading the code. With `--records`, `crates/driftnet/src/commands/publish.rs` skips shore's list, and
-`import` adds no line to it.
+**Cause.** Only `publish` added to the list of releases, and with `--records` it never reached shore's copy.
 
-**Did a recent fix cause it?** No. 0.2.0 does the same, and the fix of 21.1 misses this path.
+**Fix.** Shore notes each release in its own log, however it came. [The
+decision](../325-shore-remembers-what-it-took.md) has the reasons.
 
-**What a fix might be.** `import` could add every release that it takes to shore's list.
-
-**Test.** `an_offline_release_after_the_export_frees_its_number`, in `verify/open-bugs/test_withdrawals.py`, is expected
-to fail, and is marked as slow. It ends at the unasked signing.
+**Test.** `a_release_that_was_signed_elsewhere_after_the_export_is_remembered`.

@@ -89,6 +89,10 @@ pub struct Health {
     pub watched_s: u32,
     /// The version that it ran last, while [`State::running`] is not known.
     pub last_ran: Option<Version>,
+    /// While that is known: the staged version that it is to load next, unless that is [`State::newest`]. It travels in
+    /// the place of `last_ran`, which a reader then has no other use for.
+    #[serde(skip)]
+    pub bound_for: Option<Version>,
     /// Whether it runs a staged version and has got worse. Shore's lists repeat this, as a receipt for the alarm.
     pub is_low: bool,
     /// Whether its crew or shore has put it on `hold`.
@@ -194,8 +198,9 @@ impl Report {
     /// Cuts the diagnosis's line, if the report would be too large with all of it.
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
         let mut report = self.clone();
+        report.health.last_ran = self.state.running.and(self.health.bound_for).or(self.health.last_ran);
         let size =
-            signed::size(self) + if self.track.is_default() { 0 } else { 1 + self.track.as_str().len() };
+            signed::size(&report) + if self.track.is_default() { 0 } else { 1 + self.track.as_str().len() };
         let measured =
             postcard::experimental::serialized_size(&self.health.measurements).expect("plain data");
         report
@@ -209,7 +214,8 @@ impl Report {
         if bytes.len() > MAX_REPORT_SIZE {
             return Err(VerifyError::Malformed);
         }
-        let (track, report) = Self::peek_on(bytes)?;
+        let (track, mut report) = Self::peek_on(bytes)?;
+        report.health.bound_for = report.health.last_ran.take_if(|_| report.state.running.is_some());
         report.health.measurements.check().map_err(VerifyError::Invalid)?;
         Ok(Self { track, ..report })
     }

@@ -137,7 +137,7 @@ impl Answers {
     /// A boat must confirm the order on each of these tracks that it runs.
     fn take_in(&mut self, tracks: &[FleetView]) {
         let (mut confirmed, mut replaced) = (BTreeMap::new(), BTreeSet::new());
-        for boat in tracks.iter().flat_map(|fleet| &fleet.boats) {
+        for boat in tracks.iter().flat_map(|fleet| &fleet.boats).filter(|boat| !boat.is_off_track) {
             let Some(&number) = self.awaited.get(&boat.name) else { continue };
             let obeyed = boat.report.as_ref().and_then(|report| report.health.shore_hold);
             *confirmed.entry(&boat.name).or_insert(true) &= obeyed == Some(number);

@@ -18,6 +18,8 @@ const DEEPEST: u8 = 6;
 const MOST_UNPACKED: u64 = 16 << 30;
 /// A zip file is read from its end, so one that lies inside another file is held in memory.
 const LARGEST_INNER_ZIP: u64 = 256 << 20;
+/// A packer may refer back by two to this power of bytes, all of which are held in memory.
+const WIDEST_WINDOW: u32 = 30;
 const TAR_MARK: Range<usize> = 257..262;
 
 type Found = Option<&'static str>;
@@ -40,8 +42,11 @@ impl Form {
             [0x1f, 0x8b, 8, ..] => Self::Gzip,
             [b'B', b'Z', b'h', ..] => Self::Bzip2,
             [0xfd, b'7', b'z', b'X', b'Z', ..] => Self::Xz,
-            [0x28, 0xb5, 0x2f, 0xfd, ..] => Self::Zstd,
-            [b'P', b'K', 3, 4, ..] => Self::Zip,
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Self::Zstd,
+            // A script or a program may have a zip file at its end.
+            [b'P', b'K', 3, 4, ..] | [b'#', b'!', ..] | [0x7f, b'E', b'L', b'F', ..] | [b'M', b'Z', ..] => {
+                Self::Zip
+            }
             _ if head.get(TAR_MARK) == Some(b"ustar") => Self::Tar,
             _ => Self::Plain,
         }
@@ -78,7 +83,11 @@ impl Search {
             Form::Gzip => self.in_file(&mut flate2::read::MultiGzDecoder::new(file), depth),
             Form::Bzip2 => self.in_file(&mut bzip2::read::MultiBzDecoder::new(file), depth),
             Form::Xz => self.in_file(&mut lzma_rust2::XzReader::new(file, true), depth),
-            Form::Zstd => self.in_file(&mut zstd::Decoder::new(file).ok()?, depth),
+            Form::Zstd => {
+                let mut frames = zstd::Decoder::new(file).ok()?;
+                frames.window_log_max(WIDEST_WINDOW).ok()?;
+                self.in_file(&mut frames, depth)
+            }
             Form::Tar => {
                 let mut archive = tar::Archive::new(file);
                 let mut members = archive.entries().ok()?.map_while(Result::ok);
@@ -95,10 +104,19 @@ impl Search {
         let mut archive = ZipArchive::new(file).ok()?;
         (0..archive.len()).find_map(|at| {
             let mut member = archive.by_index_raw(at).ok()?;
-            match member.compression() == CompressionMethod::DEFLATE {
-                true => self.in_form(Form::Deflate, &mut member, depth),
-                false => self.in_file(&mut member, depth),
+            if member.compression() == CompressionMethod::DEFLATE {
+                return self.in_form(Form::Deflate, &mut member, depth);
             }
+            if member.compression() != CompressionMethod::LZMA {
+                return self.in_file(&mut member, depth);
+            }
+            let [_, _, _, _, properties, window @ ..]: [u8; 9] =
+                read_up_to(&mut member, 9).try_into().ok()?;
+            let (len, window) = (member.size(), u32::from_le_bytes(window).min(1 << WIDEST_WINDOW));
+            self.in_file(
+                &mut lzma_rust2::LzmaReader::new_with_props(member, len, properties, window, None).ok()?,
+                depth,
+            )
         })
     }
 

@@ -83,6 +83,9 @@ fn nor_in_an_archive_or_behind_a_link() {
         "python3 -m zipfile -c model2/extra model1 $file",
         "python3 -m zipfile -c it.zip $file; tar -czf model2/extra it.zip",
         "tar -czf model2/extra $file.zst",
+        r"(printf 'P*M\030\0\0\0\0'; cat $file.zst) >model2/extra",
+        "python3 -m zipfile -c it.zip $file; (echo '#!/bin/python3'; cat it.zip) >model2/extra",
+        r#"python3 -c "import zipfile as z; z.ZipFile('model2/extra', 'w', z.ZIP_LZMA).write('$file')""#,
         "gzip <$file >outside; ln -s ../outside model2/extra",
     ];
     for (at, script) in scripts.iter().enumerate() {

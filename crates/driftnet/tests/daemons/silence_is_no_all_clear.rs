@@ -237,3 +237,40 @@ fn a_shore_is_no_boat_in_range() {
         assert!(metrics().contains(&format!("\ndriftnet_boats_in_range {boats}\n")));
     }
 }
+
+/// Brant is given a track's label and loses it again, all while it is off. A version of that track is rolled back.
+fn with_a_boat_that_never_ran_a_track() -> Harbour {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    ["shore", "auk"].iter().for_each(|station| harbour.start(station));
+    let label = |change: &str| {
+        harbour.ok(&format!("label {change} deep --fleet fleet"));
+        harbour.at_shore("import fleet/amendments");
+    };
+    label("auk --add");
+    harbour.ok("new-track sonar --fleet fleet --model model1 --only deep");
+    harbour.at_shore("import fleet/sonar.track");
+    harbour.write_model(2);
+    for order in ["publish model2 --key fleet/release.key", "stage 2 --percent 100", "rollback 2"] {
+        harbour.at_shore(&format!("{order} --track sonar"));
+    }
+    ["brant --add", "brant --remove"].into_iter().for_each(label);
+    harbour.wait_until("auk has all that", || harbour.status("auk")["neighbours_in_step"] == 1);
+    harbour.start("brant");
+    harbour.wait_until("brant knows the track", || harbour.status("brant")["tracks"]["sonar"].is_object());
+    harbour
+}
+
+#[test]
+fn a_hold_awaits_no_word_on_a_track_that_the_boat_does_not_run() {
+    with_a_boat_that_never_ran_a_track().at_shore("hold 1h brant --wait --timeout 2m");
+}
+
+/// An open bug: a boat that only relays a track never reports on it.
+#[test]
+#[should_panic(expected = "until brant is cleared")]
+fn a_boat_that_never_ran_a_track_is_cleared_of_its_rollback() {
+    let harbour = with_a_boat_that_never_ran_a_track();
+    harbour.wait_until("brant is cleared", || {
+        !harbour.at_shore("status --track sonar").contains("not reverted")
+    });
+}

@@ -65,3 +65,17 @@ fn later_rollbacks_and_a_restart_clear_nobody() {
     shore.hear([2], on_the_factory_version);
     assert_eq!(unreverted(&shore), [1, 3]);
 }
+
+#[test]
+fn a_newer_release_does_not_hide_that_a_boat_is_bound_for_the_version() {
+    let mut shore = staged_for_all();
+    shore.order(Order::Abort(NEW));
+    shore.wait(60);
+    for (bound_for, listed) in [(Some(NEW), vec![1, 2, 3]), (None, vec![2, 3])] {
+        shore.hear([1], |report| {
+            on_the_factory_version(report);
+            (report.state.newest, report.health.bound_for) = (Version(NEW.0 + 1), bound_for);
+        });
+        assert_eq!(unreverted(&shore), listed);
+    }
+}

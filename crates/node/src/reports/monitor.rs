@@ -191,6 +191,7 @@ impl Monitor {
         Health {
             score: self.sampler.score(now, running),
             last_ran: last_ran.filter(|_| running.is_none()),
+            bound_for: None,
             is_low: !is_between_versions && self.logbook.is_low(now),
             is_held: !activator.held_for(now).is_zero(),
             stepped_back: self.stepped_back(),

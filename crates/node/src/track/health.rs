@@ -63,7 +63,9 @@ impl Track {
             let mut state = reports::state(link, ledger, installed, table, activator, monitor);
             state.waiting = self.asking_since.map(|_| Waiting::Shore).or(state.waiting);
             let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
-            let health = Health { shore_hold: self.shore_hold.confirmed(), ..health };
+            let next = installed.targets(ledger, link.id).next().map(|release| release.version);
+            let bound_for = next.filter(|&next| next != state.newest);
+            let health = Health { shore_hold: self.shore_hold.confirmed(), bound_for, ..health };
             reporter.report(link, (ledgers, ledger), router, monitor, state, health);
         }
     }

@@ -37,6 +37,7 @@ fn report() -> Report {
             score: Some(Score::new(0.5)),
             watched_s: 200,
             last_ran: None,
+            bound_for: None,
             is_low: true,
             is_held: false,
             shore_hold: Some(300),

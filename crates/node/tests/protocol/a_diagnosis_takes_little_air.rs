@@ -108,6 +108,7 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
             score,
             watched_s: u32::MAX,
             last_ran: version,
+            bound_for: None,
             stepped_back: Some(SteppedBack { from: Version(u32::MAX), has_helped: true }),
             measurements: largest_measurements(),
             ..Health::default()

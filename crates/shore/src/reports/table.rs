@@ -43,6 +43,7 @@ pub struct ReportTable {
 /// A boat's latest report that names a model. It names none while it loads one, and its detector may then still have the last.
 pub(crate) struct LastRan {
     pub state: State,
+    pub bound_for: Option<Version>,
     pub heard_at: Time,
     boot: u16,
     /// When shore signed the latest list that this start of the boat has named, so the report is no older.
@@ -55,6 +56,7 @@ impl LastRan {
     fn new(now: Time, report: &Report, written_after: Option<Time>, earlier: Option<Self>) -> Self {
         let mut word = Self {
             state: report.state,
+            bound_for: report.health.bound_for,
             heard_at: now,
             boot: report.boot,
             written_after,

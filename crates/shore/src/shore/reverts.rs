@@ -60,7 +60,7 @@ impl Shore {
             // A boat on an older version could move on to this one, unless it has heard that it must not.
             word.is_some_and(|word| match word.state.running.cmp(&Some(version)) {
                 std::cmp::Ordering::Less => {
-                    !forbidden.contains_key(&word.state.newest)
+                    !word.bound_for.iter().chain([&word.state.newest]).any(|it| forbidden.contains_key(it))
                         && self.reports.is_after_rollback(word, version)
                 }
                 order => order.is_gt(),

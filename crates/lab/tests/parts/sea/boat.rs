@@ -203,6 +203,7 @@ impl Boat {
         }
         let health = Health {
             last_ran: running.is_none().then_some(self.running),
+            bound_for: None,
             is_held: sea.on_hold.contains(&self.id),
             ..health_of(&self.logbook, now)
         };

@@ -175,7 +175,12 @@ impl State {
         History {
             rollbacks: self.releases.rollbacks.clone(),
             staged_here: staged_here.filter(|&(_, percent)| percent > 0.0).collect(),
-            endings: self.releases.all().filter_map(|(version, it)| Some((version, it.ending?))).collect(),
+            endings: self
+                .releases
+                .all()
+                .filter(|(version, _)| self.rollout().is_none_or(|it| it.version != *version))
+                .filter_map(|(version, it)| Some((version, it.ending?)))
+                .collect(),
             deliveries: self.deliveries.clone(),
         }
     }

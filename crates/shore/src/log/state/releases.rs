@@ -94,7 +94,9 @@ impl Releases {
         match entry.action {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),
-            AuditAction::Began(_) | AuditAction::Ended(Ending::RolledBack) => self.end(version, None),
+            // A rollout whose place another takes gets no entry of its own.
+            AuditAction::Began(_) => self.end(version, Some(Ending::Superseded)),
+            AuditAction::Ended(Ending::RolledBack) => self.end(version, None),
             AuditAction::Ended(ending) => self.end(version, Some(ending)),
             AuditAction::Delivered { .. } => self.touch(version).is_delivered = true,
             AuditAction::Judged { .. } | AuditAction::PastVerdict(_) => self.judge(entry),

@@ -319,3 +319,16 @@ fn by_default_no_volume_is_ever_removed() {
     let volumes = Volumes::new(driftnet_node::Retention::SHORE.audit_volumes.get());
     assert_eq!(volumes.heading_due(Time(0), &run.log, &run.state).unwrap().oldest_kept, 1);
 }
+
+#[test]
+fn a_rollout_whose_place_another_took_has_an_ending_without_its_entries() {
+    let mut run = Run::default();
+    for version in [2, 3] {
+        run.write(version, AuditAction::Published { by: Author::Operator });
+        run.write(version, AuditAction::Began(Plan::default()));
+    }
+    assert_eq!(
+        run.state.track(Default::default()).history().endings,
+        [(Version(2), Ending::Superseded)].into()
+    );
+}
