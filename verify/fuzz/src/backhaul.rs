@@ -46,7 +46,8 @@ fn wait(station: &mut Station) -> Vec<Message> {
             Output::Log(request) => {
                 let batches = Vec::from_iter(request.append);
                 let head = batches.iter().fold(request.head, |head, batch| head.after(batch));
-                let reply = LogReply { head, batches, leader: Some(BoatId::SHORE) };
+                let reply =
+                    LogReply { head, batches, leader: Some(BoatId::SHORE), members: Default::default() };
                 station.node.handle_backhaul(station.now, Input::Log(Ok(reply)));
             }
         }

@@ -12,7 +12,7 @@ use crate::{joined, parts, station::Station};
 pub fn run(input: &[u8]) {
     let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
     let calls = parts(input).filter_map(|mut part| wire::receive(&mut part, wire::LARGEST_CALL).ok());
-    for Call { track, who, request } in calls {
+    for Call { track, who, request, .. } in calls {
         shore.meet_a_boat();
         match request {
             Request::Order(order) => {
@@ -50,7 +50,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Request::Submit,
         Request::Hold(Duration::MAX),
     ]);
-    let call = |request| Call { track: TrackName::DEFAULT, who: Who::Dashboard("ana".into()), request };
+    let call = |request| Call {
+        track: TrackName::DEFAULT,
+        who: Who::Dashboard("ana".into()),
+        request,
+        patience: Default::default(),
+    };
     let requests: Vec<_> = requests.map(|request| wire::encode(&call(request))).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

@@ -9,7 +9,7 @@
 mod replies;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -27,7 +27,7 @@ use ureq::{
     tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
 };
 
-use self::replies::{Failure, Lease, Pair, Renewed, Transacted};
+use self::replies::{Failure, Header, Lease, MemberList, Pair, Renewed, Transacted};
 use crate::{
     Address,
     certificates::{self, Service},
@@ -37,6 +37,8 @@ use crate::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once every member has failed, etcd may only be slow, so each gets this long.
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
+/// The members are listed after each election, and otherwise this often.
+const MEMBER_LIST_INTERVAL: Duration = Duration::from_secs(5);
 const LARGEST_PAGE: u64 = 64;
 
 pub(crate) struct Etcd {
@@ -49,6 +51,14 @@ pub(crate) struct Etcd {
     page: u64,
     /// How many requests in a row have failed or been slow.
     misses: usize,
+    listed: Option<Listed>,
+}
+
+/// The IDs of etcd's members, as they were after the answer with this header.
+struct Listed {
+    ids: BTreeSet<u64>,
+    header: Header,
+    at: Instant,
 }
 
 /// An HTTPS client with the station's certificate for etcd.
@@ -74,6 +84,7 @@ impl Etcd {
             own,
             page: 1,
             misses: 0,
+            listed: None,
         })
     }
 
@@ -84,14 +95,15 @@ impl Etcd {
         if reply.is_ok() {
             self.page = LARGEST_PAGE.min(self.page * 2);
         } else {
-            self.page = 1;
+            (self.page, self.listed) = (1, None);
             self.members.rotate_left(1);
         }
         reply
     }
 
-    fn ask(&self, request: &LogRequest) -> Result<LogReply> {
+    fn ask(&mut self, request: &LogRequest) -> Result<LogReply> {
         let answer: Transacted = self.call("kv/txn", &self.transaction(request)?)?;
+        let members = self.member_ids(answer.header.clone())?;
         let [head, batches, leader] = answer.reads()?;
         let in_order =
             (request.head.length..).zip(batches).take_while(|(at, it)| it.key == self.batch_key(*at));
@@ -102,7 +114,19 @@ impl Etcd {
                 None => Head::default(),
             },
             leader: self.elect(leader.first(), request.wants_lead)?,
+            members,
         })
+    }
+
+    fn member_ids(&mut self, header: Header) -> Result<BTreeSet<u64>> {
+        if let Some(listed) =
+            self.listed.as_ref().filter(|it| it.header == header && it.at.elapsed() < MEMBER_LIST_INTERVAL)
+        {
+            return Ok(listed.ids.clone());
+        }
+        let list: MemberList = self.call("cluster/member/list", &json!({}))?;
+        let ids = list.members.iter().map(|member| member.id.parse()).collect::<Result<_, _>>()?;
+        Ok(self.listed.insert(Listed { ids, header, at: Instant::now() }).ids.clone())
     }
 
     fn transaction(&self, LogRequest { head, append, .. }: &LogRequest) -> Result<Value> {

@@ -10,12 +10,29 @@ use serde::{
 
 #[derive(Deserialize)]
 pub struct Transacted {
-    #[serde(rename = "header")]
-    _header: IgnoredAny,
+    pub header: Header,
     #[serde(default)]
     pub succeeded: bool,
     #[serde(default)]
     responses: Vec<Response>,
+}
+
+/// Says who has answered. The term changes at each election.
+#[derive(Clone, PartialEq, Deserialize)]
+pub struct Header {
+    member_id: Option<String>,
+    raft_term: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub struct MemberList {
+    pub members: Vec<Member>,
+}
+
+#[derive(Deserialize)]
+pub struct Member {
+    #[serde(rename = "ID")]
+    pub id: String,
 }
 
 #[derive(Deserialize)]

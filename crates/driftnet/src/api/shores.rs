@@ -246,7 +246,12 @@ impl Link {
     }
 
     async fn greet(mut self) -> Result<(Self, bool)> {
-        let call = Call { track: TrackName::DEFAULT, who: Who::User(String::new()), request: Request::About };
+        let call = Call {
+            track: TrackName::DEFAULT,
+            who: Who::User(String::new()),
+            request: Request::About,
+            patience: Default::default(),
+        };
         let reply = match self.post(wire::encode(&call).into()).await? {
             Ok(replies) => wire::receive(&mut &body::to_bytes(replies, SMALL_BODY).await?[..], u32::MAX)?,
             Err(refusal) => refusal,

@@ -39,6 +39,7 @@ pub(crate) mod status;
 pub(crate) mod terminal;
 mod timers;
 pub(crate) mod token;
+mod vouch;
 pub(crate) mod wait;
 
 use std::{
@@ -116,6 +117,8 @@ enum Command {
     Backup(backup::Backup),
     /// Make the shore station's folder from a backup
     Restore(backup::Restore),
+    /// Let shore go on after a restore, or a loss in etcd, without waiting for more boats or shores
+    Vouch(ClientArgs),
     /// Keep this boat, or from shore any boats, on the model that it runs for a while. A rollback overrides it
     Hold(hold::Hold),
     /// From shore, fetch the end of boats' logs, with the output of their detectors' commands
@@ -165,7 +168,7 @@ impl Command {
     fn is_for_all_of(&self) -> Option<&StationArgs> {
         match self {
             Self::Boat(station) | Self::Shore(station) => Some(station),
-            Self::TestNotify(station) => Some(&station.local),
+            Self::TestNotify(station) | Self::Vouch(station) => Some(&station.local),
             Self::Token(token) => Some(&token.station().local),
             Self::Import(import) => Some(&import.station.local),
             Self::Backup(backup) => Some(&backup.station.local),
@@ -203,6 +206,7 @@ impl Cli {
             Command::Export(command) => command.run(format),
             Command::Backup(command) => command.run(format),
             Command::Restore(command) => command.run(format),
+            Command::Vouch(station) => vouch::run(&station, format),
             Command::Hold(command) => return command.run(format),
             Command::Logs(command) => return command.run(format),
             Command::Import(command) => command.run(format),

@@ -141,7 +141,19 @@ impl Publish {
         let version = withdrawn.number(self.version)?;
         let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(ledger, past.fleet.as_ref()?));
         let base = ledger.base_for(version, base)?;
-        last.iter().try_for_each(|last| last.ensure_below(version))?;
+        if let Some(Err(lost)) = last.as_ref().map(|last| last.ensure_below(version)) {
+            // The note was read after the ledger, so it may only be the newer of the two.
+            let is_taken = || station.outline().is_ok_and(|now| now.releases()[0].version >= version);
+            ensure!(
+                self.records.is_none(),
+                "this key has published version {version} or a later one, which the export lacks; export again"
+            );
+            ensure!(
+                !is_taken(),
+                "another run has just published version {version} or a later one; try again"
+            );
+            return Err(lost);
+        }
         let must_ask = key.is_some() && !self.yes;
         model.inspect_for(ledger.track(), must_ask)?;
 

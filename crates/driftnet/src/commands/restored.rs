@@ -1,15 +1,20 @@
-//! A shore that was restored or replaced may have forgotten releases and rollbacks. What would build on its records, or vouch for
-//! them, waits until it has compared them with a boat's.
+//! Shore may lack releases and rollbacks, as after a restore. What would build on its records, or vouch for them, waits until
+//! shore has proved that they are current.
 
 use std::{thread, time::Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result};
 use driftnet_release::{TrackName, Version};
-use driftnet_shore::FleetView;
+use driftnet_shore::{FleetView, Patience, Refusal, Unproven};
 use driftnet_store::{Done, Job, Noted};
 
 use super::{terminal::warn, timers};
-use crate::{control::Client, data::Data, notify, status::StationStatus};
+use crate::{
+    control::{Client, Refused},
+    data::Data,
+    notify,
+    status::StationStatus,
+};
 
 /// Tells a new shore that another came before it. Returns the versions whose rollouts that pauses.
 pub fn mark(data: &Data) -> Result<Vec<(TrackName, Version)>> {
@@ -22,38 +27,52 @@ pub fn mark(data: &Data) -> Result<Vec<(TrackName, Version)>> {
     Ok(saved.map(|_| paused)?)
 }
 
-/// Since when this command has found shore behind.
+/// Why the view may be old. A shore on 0.2.0 gives no such mark, but says that it was restored or has no majority.
+pub fn doubt_of(fleet: &FleetView) -> Option<Unproven> {
+    let cut_off = || Some(Unproven::CutOff { why: fleet.shores.first()?.log_error.clone()? });
+    fleet.may_be_old.clone().or_else(cut_off).or(fleet.restored.then_some(Unproven::Restored))
+}
+
+/// Since when this command has found shore waiting for boats or other shores.
 #[derive(Default)]
 pub struct Behind(Option<Instant>);
 
 impl Behind {
-    /// Whether to go on waiting. Fails once that has lasted too long.
-    pub fn still(&mut self, fleet: &FleetView) -> Result<bool> {
-        if !fleet.restored {
+    /// Whether to go on waiting. Fails once that has lasted too long. Shore itself has waited for a majority.
+    pub fn still(&mut self, fleet: &FleetView) -> Result<bool, Refusal> {
+        let Some(why) = doubt_of(fleet).filter(|why| !matches!(why, Unproven::CutOff { .. })) else {
             self.0 = None;
             return Ok(false);
-        }
+        };
         let since = self.0.get_or_insert_with(|| {
-            warn("Shore was restored or replaced. Waiting for it to compare records with a boat...");
+            warn(format_args!("Waiting, because {why}..."));
             Instant::now()
         });
-        ensure!(
-            since.elapsed() < timers::CATCH_UP_TIMEOUT,
-            "shore has met no boat since it was restored or replaced, so it may lack releases and rollbacks; check its radio, \
-             and try again"
-        );
-        Ok(true)
+        if since.elapsed() < timers::CATCH_UP_TIMEOUT { Ok(true) } else { Err(Refusal::Unproven(why)) }
+    }
+}
+
+/// The station's status as soon as its records can be relied on, or else the last one, and why they cannot.
+pub fn await_proof(station: &Client) -> Result<(StationStatus, Option<Unproven>)> {
+    let (station, mut behind) = (station.with_patience(Patience::Full), Behind::default());
+    loop {
+        let status = station.status()?;
+        if status.fleet.as_ref().is_none_or(|fleet| behind.still(fleet) != Ok(true)) {
+            let doubt = status.fleet.as_ref().and_then(doubt_of);
+            return Ok((status, doubt));
+        }
+        thread::sleep(timers::CATCH_UP_POLL_INTERVAL);
     }
 }
 
 /// The station's status, as soon as its records can be relied on.
 pub fn caught_up(station: &Client) -> Result<StationStatus> {
-    let mut behind = Behind::default();
-    loop {
-        let status = station.status()?;
-        if !status.fleet.as_ref().map_or(Ok(false), |fleet| behind.still(fleet))? {
-            return Ok(status);
-        }
-        thread::sleep(timers::CATCH_UP_POLL_INTERVAL);
+    match await_proof(station)? {
+        (status, None) => Ok(status),
+        (_, Some(why)) => Err(refusal(why)),
     }
+}
+
+pub fn refusal(why: Unproven) -> Error {
+    Refused(Refusal::Unproven(why).to_string()).into()
 }

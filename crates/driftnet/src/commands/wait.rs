@@ -11,14 +11,14 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
-use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView};
+use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView, Patience};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{
     Format,
-    restored::Behind,
+    restored::{Behind, doubt_of},
     rules::names,
     terminal::{live_line, shown},
     timers,
@@ -53,7 +53,7 @@ pub struct Standing {
 pub fn look(shore: &Client, version: Version) -> Result<Standing> {
     let station = shore.status()?;
     let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-    let (outcome, text) = known_ending(&station, fleet, version, true)?.unzip();
+    let (outcome, text) = known_ending(&station, fleet, version)?.unzip();
     let progress = || format!("{}; {}.", standing(fleet, version), counts(fleet, version));
     Ok(Standing { version: version.0, outcome, text: text.unwrap_or_else(progress) })
 }
@@ -72,13 +72,14 @@ pub fn wait(
     let (outcome, text) = loop {
         let left =
             timeout.map(|timeout| timeout.saturating_sub(start.elapsed()).max(timers::ROLLOUT_POLL_INTERVAL));
-        match left.map_or_else(|| shore.clone(), |left| shore.with_timeout(left)).status() {
+        let shore = left.map_or_else(|| shore.clone(), |left| shore.with_timeout(left));
+        let is_nearly_over = left.is_some_and(|left| left < timers::CATCH_UP_TIMEOUT);
+        match shore.with_patience(if is_nearly_over { Patience::Brief } else { Patience::Full }).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
                 progress.live.suspend(|| behind.still(fleet))?;
                 began = began.or_else(|| beginning(fleet, version));
-                let has_had_time = start.elapsed() >= 2 * timers::ROLLOUT_POLL_INTERVAL;
-                match known_ending(&station, fleet, version, has_had_time)? {
+                match known_ending(&station, fleet, version)? {
                     Some(end @ (Outcome::Recalled, _)) => break end,
                     _ if began.as_ref().is_some_and(|began| has_another_plan(fleet, began)) => {
                         break (
@@ -127,7 +128,7 @@ fn has_another_plan(fleet: &FleetView, began: &Entry) -> bool {
 fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Result<Option<(Outcome, String)>> {
     // The signed records decide this, so that a rollback after a complete rollout is never taken for success.
     if station.status.releases.iter().any(|release| release.version == version && release.rolled_back) {
-        let is_being_logged = fleet.rollout_of(version).is_some();
+        let is_being_logged = fleet.rollout_of(version).is_some() && doubt_of(fleet).is_none();
         let text = Recall::of(fleet, version).map(|recall| recall.to_string());
         let text = text.or_else(|| (!is_being_logged).then(|| format!("Version {version} is recalled.")));
         return Ok(text.map(|text| (Outcome::Recalled, text)));
@@ -181,18 +182,15 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     }))
 }
 
-/// The ending, if this shore can know it. One of several shores lacks the latest orders while it reaches no majority, and
-/// until it `has_had_time` to read one that another shore has just taken.
+/// The ending, if this shore can know it. A signed rollback is for good, so it is true even in a view that may be old.
 fn known_ending(
     station: &StationStatus,
     fleet: &FleetView,
     version: Version,
-    has_had_time: bool,
 ) -> Result<Option<(Outcome, String)>> {
-    let knows_all_orders = fleet.shores.first().is_none_or(|here| here.log_error.is_none() && has_had_time);
     let end = ending(station, fleet, version);
-    let is_known = !fleet.restored && (knows_all_orders || matches!(end, Ok(Some((Outcome::Recalled, _)))));
-    if is_known { end } else { Ok(None) }
+    let is_recalled = matches!(end, Ok(Some((Outcome::Recalled, _))));
+    if doubt_of(fleet).is_none() || is_recalled && !fleet.restored { end } else { Ok(None) }
 }
 
 fn standing(fleet: &FleetView, version: Version) -> String {
@@ -202,7 +200,8 @@ fn standing(fleet: &FleetView, version: Version) -> String {
         let verdict = trial.finding.as_ref().map_or("just signed".into(), words::verdict);
         format!("At {}%: {verdict}", trial.percent)
     });
-    stage + paused
+    let old = doubt_of(fleet).map(|why| format!(", which may be old, because {why}"));
+    stage + paused + &old.unwrap_or_default()
 }
 
 fn held_back(fleet: &FleetView, version: Version) -> String {

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use driftnet_node::{Ledger, Ledgers, Unconfirmed};
 use driftnet_release::{BoatId, TrackName, Version};
-use driftnet_shore::{BoatLog, FleetView, Order, Token};
+use driftnet_shore::{BoatLog, FleetView, Order, Patience, Token};
 
 use super::{
     About, Call, MISMATCH, Refused, Reply, Request, Silent, Unanswered, Unfinished, Who, ledgers_from,
@@ -40,6 +40,7 @@ pub struct Client {
     way: Way,
     who: Who,
     timeout: Duration,
+    patience: Patience,
     track: TrackName,
     /// The tracks that have an `activate`.
     with_activate: Vec<TrackName>,
@@ -75,6 +76,7 @@ impl Client {
             way,
             who: Who::of_this_process(),
             timeout: timers::REPLY_TIMEOUT,
+            patience: Patience::default(),
             track,
             with_activate: Vec::new(),
         }
@@ -93,6 +95,10 @@ impl Client {
     /// A client that gives up on a silent station after this long.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    pub fn with_patience(&self, patience: Patience) -> Self {
+        Self { patience, ..self.clone() }
     }
 
     pub fn track(&self) -> TrackName {
@@ -122,7 +128,8 @@ impl Client {
     /// Whether a neighbour says in time that it has the same records. A record that only this computer has would be
     /// lost with it.
     pub fn is_soon_in_step(&self) -> bool {
-        let (start, station) = (Instant::now(), self.with_timeout(timers::IN_STEP_TIMEOUT));
+        let (start, station) =
+            (Instant::now(), self.with_timeout(timers::IN_STEP_TIMEOUT).with_patience(Patience::None));
         while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(&it)) {
             if start.elapsed() >= timers::IN_STEP_TIMEOUT {
                 return false;
@@ -216,7 +223,7 @@ impl Client {
 
     /// Returns the station's last reply as it came, even if that is a refusal.
     pub fn relay(&self, request: Request, upload: &mut dyn Read, download: &mut dyn Write) -> Result<Reply> {
-        let call = Call { track: self.track, who: self.who.clone(), request };
+        let call = Call { track: self.track, who: self.who.clone(), request, patience: self.patience };
         let reply = match &self.way {
             Way::Api(shores) if shores.are_several() && call.request.may_be_repeated() => {
                 shores.ask_in_turn(&call, timers::FAILOVER_TIMEOUT, self.timeout)?

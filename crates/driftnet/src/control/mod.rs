@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use driftnet_node::{Ledgers, Radio, Retention, Status, Unconfirmed};
 use driftnet_release::{BoatId, ReleaseId, TrackName, Trust, Version};
-use driftnet_shore::{BoatLog, FleetView, Order, Role, Token};
+use driftnet_shore::{BoatLog, FleetView, Order, Patience, Role, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::{client::Client, who::Who};
@@ -34,6 +34,9 @@ pub struct Call {
     pub track: TrackName,
     pub who: Who,
     pub request: Request,
+    /// How long a status waits for proof that it is current.
+    #[serde(default)]
+    pub patience: Patience,
 }
 
 /// Variants and fields are sent by name. [`wire`] says how to change them.
@@ -89,9 +92,9 @@ impl Request {
             ) => Some(Role::Release),
             // A boat's commands may print anything, so its log is more than a viewer should see.
             Self::BoatLogs(_) => Some(Role::Release),
-            Self::Order(Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens) => {
-                Some(Role::Admin)
-            }
+            Self::Order(
+                Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens | Order::Vouch,
+            ) => Some(Role::Admin),
             Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,
@@ -144,7 +147,7 @@ pub struct Silent;
 /// The station has answered that it will not do it, and why.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Refused(String);
+pub struct Refused(pub String);
 
 /// A command has had an effect, and then failed. This says how far it came.
 #[derive(Debug, thiserror::Error)]

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
 use driftnet_release::{Record, TrackName, Verified};
-use driftnet_shore::Station;
+use driftnet_shore::{Patience, Station};
 
 use super::server::{ReplySender, VerifiedCall, VerifiedRequest};
 use crate::{
@@ -18,11 +18,20 @@ pub struct Operator {
     access: Access,
     /// At most one for each of the server's threads, with the track to show in the reply, if it is to an order.
     waiting: BTreeMap<Ticket, (ReplySender, Option<TrackName>)>,
+    questions: Vec<Question>,
+}
+
+/// A request for the status, which waits for proof that the status is current.
+struct Question {
+    track: TrackName,
+    asked_at: Time,
+    patience: Patience,
+    answer: ReplySender,
 }
 
 impl Operator {
     pub fn new(name: String, access: Access) -> Self {
-        Self { name, access, waiting: BTreeMap::new() }
+        Self { name, access, waiting: BTreeMap::new(), questions: Vec::new() }
     }
 
     /// Call at each turn of the loop, since another shore may have made or revoked a token.
@@ -34,7 +43,6 @@ impl Operator {
         &mut self,
         VerifiedCall { track, request, answer }: VerifiedCall,
         node: &mut Station,
-        traffic: Traffic,
         now: Time,
     ) {
         let ledgers = node.ledgers();
@@ -46,10 +54,9 @@ impl Operator {
                 return answer
                     .send(Reply::About(About { is_fit_for_orders: node.is_fit_for_orders(now), ..about }));
             }
-            VerifiedRequest::Status => {
-                let (name, status, fleet) =
-                    (self.name.clone(), node.status_of(track), node.fleet_on(now, track));
-                return answer.send(Reply::Status { name, status, traffic, fleet });
+            VerifiedRequest::Status(patience) => {
+                node.begin_question(now);
+                return self.questions.push(Question { track, asked_at: now, patience, answer });
             }
             VerifiedRequest::Records => return answer.send(records(ledgers, ledgers.records())),
             VerifiedRequest::Outline => return answer.send(records(ledgers, ledgers.outline())),
@@ -71,8 +78,27 @@ impl Operator {
                 (node.order_as(now, track, order, Some(caller)), Some(track))
             }
             VerifiedRequest::Submit(bundle, caller) => (node.submit_as(now, bundle, caller), None),
+            VerifiedRequest::SecondCopy(release) => match node.await_second_copy(release) {
+                Some(ticket) => (ticket, None),
+                None => return answer.send(Reply::Done),
+            },
         };
         self.waiting.insert(ticket, (answer, to_show));
+    }
+
+    /// Call at each turn of the loop.
+    pub fn answer_questions(&mut self, node: &mut Station, traffic: Traffic, now: Time) {
+        let due = self.questions.extract_if(.., |it| node.may_answer(now, it.asked_at, it.patience));
+        for Question { track, asked_at, answer, .. } in Vec::from_iter(due) {
+            // A rotation may have removed the track meanwhile.
+            answer.send(match node.ledgers().of(track) {
+                Err(unknown) => Reply::Refused(unknown.to_string()),
+                Ok(_) => {
+                    let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
+                    Reply::Status { name: self.name.clone(), status, traffic, fleet }
+                }
+            });
+        }
     }
 
     pub fn confirm(

@@ -85,6 +85,7 @@ impl ProtocolLoop {
                 self.node.handle_timeout(now);
                 self.carry_out();
             }
+            self.operator.answer_questions(&mut self.node, self.udp.traffic, self.clock.now());
         }
         self.tracks.finish();
         Ok(())
@@ -103,7 +104,7 @@ impl ProtocolLoop {
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
             Input::HeldFor(track, left) => node.resume_hold(track, left),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
-            Input::Operator(call) => self.operator.serve(call, node, self.udp.traffic, now),
+            Input::Operator(call) => self.operator.serve(call, node, now),
             Input::Position(fix) => node.handle_position(now, Some(fix)),
             Input::Remembered(late) => {
                 self.awaits_second = false;

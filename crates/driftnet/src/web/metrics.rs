@@ -91,6 +91,11 @@ fn releases(out: &mut Metrics, releases: &[ReleaseStatus]) {
 
 fn shores(out: &mut Metrics, fleet: &FleetView) {
     out.gauge("gateways", "Boats that are connected by the backhaul", fleet.gateways.len() as u64);
+    out.gauge(
+        "may_be_old",
+        "1 if shore cannot prove that it has every order and record",
+        fleet.may_be_old.is_some(),
+    );
     let Some(here) = fleet.shores.first() else { return };
     out.gauge("shore_leads", "1 if this shore signs the stages of rollouts", here.leads);
     out.gauge("shore_has_majority", "1 if this shore takes orders", here.log_error.is_none());

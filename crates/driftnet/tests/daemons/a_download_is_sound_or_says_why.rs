@@ -54,8 +54,16 @@ fn a_delta_that_a_rollback_clears_away_is_not_called_corrupt() {
     let id = hex::decode(harbour.status("shore")["releases"][0]["id"].as_str().unwrap()).unwrap();
     let request = Request::Delta(ReleaseId(Hash(id.try_into().unwrap())));
     let mut shore = UnixStream::connect(harbour.path("shore/data/control.sock")).unwrap();
-    wire::send(&mut shore, &Call { track: Default::default(), who: Who::User("ana".into()), request })
-        .unwrap();
+    wire::send(
+        &mut shore,
+        &Call {
+            track: Default::default(),
+            who: Who::User("ana".into()),
+            request,
+            patience: Default::default(),
+        },
+    )
+    .unwrap();
     let mut first = [0];
     shore.read_exact(&mut first).unwrap();
     harbour.at_shore("rollback 2");

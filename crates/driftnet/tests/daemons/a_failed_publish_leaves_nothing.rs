@@ -38,7 +38,12 @@ fn hand_in_half(harbour: &Harbour) {
 
 /// Also returns the rest of the bundle.
 fn begin_to_hand_in(harbour: &Harbour, quarters: usize) -> (UnixStream, Vec<u8>) {
-    let call = Call { track: Default::default(), who: Who::of_this_process(), request: Request::Submit };
+    let call = Call {
+        track: Default::default(),
+        who: Who::of_this_process(),
+        request: Request::Submit,
+        patience: Default::default(),
+    };
     let bundle = fs::read(harbour.path("bundle")).unwrap();
     let (begun, rest) = bundle.split_at(bundle.len() * quarters / 4);
     let mut stream = UnixStream::connect(harbour.path("shore/data/control.sock")).unwrap();

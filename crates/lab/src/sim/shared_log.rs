@@ -81,7 +81,12 @@ impl SharedLog {
             self.lease = Some((shore, lease_from(now)));
         }
         let batches = self.batches.iter().skip(request.head.length as usize).take(PAGE).cloned().collect();
-        LogReply { head: self.head, batches, leader: self.lease.map(|(leader, _)| leader) }
+        LogReply {
+            head: self.head,
+            batches,
+            leader: self.lease.map(|(leader, _)| leader),
+            members: Default::default(),
+        }
     }
 }
 

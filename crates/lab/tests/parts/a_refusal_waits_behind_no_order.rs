@@ -15,7 +15,7 @@ fn serve_log(shore: &mut ShoreAlone, fails: impl Fn(&LogRequest) -> bool) -> boo
         has_written |= request.append.is_some();
         let batches = Vec::from_iter(request.append.clone());
         let head = batches.iter().fold(request.head, |head, batch| head.after(batch));
-        let reply = LogReply { head, batches, leader: Some(BoatId::SHORE) };
+        let reply = LogReply { head, batches, leader: Some(BoatId::SHORE), members: Default::default() };
         let reply = if fails(&request) { Err("etcd has no leader".into()) } else { Ok(reply) };
         shore.node.handle_backhaul(shore.time(), Input::Log(reply));
     }

@@ -41,7 +41,12 @@ impl Coast {
                 let is_at_the_end = request.head == head(&self.log);
                 self.log.extend(request.append.filter(|_| is_at_the_end));
                 let batches = self.log[request.head.length as usize..].to_vec();
-                Ok(LogReply { head: head(&self.log), batches, leader: Some(BoatId::SHORE) })
+                Ok(LogReply {
+                    head: head(&self.log),
+                    batches,
+                    leader: Some(BoatId::SHORE),
+                    members: Default::default(),
+                })
             };
             self.shore.node.handle_backhaul(now, Input::Log(reply));
         }

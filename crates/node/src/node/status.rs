@@ -85,13 +85,18 @@ impl Node {
         self.status_of(TrackName::DEFAULT)
     }
 
+    /// How many neighbours last said that they have the same records as this station.
+    pub fn neighbours_in_step(&self) -> usize {
+        let digest = self.ledgers.digest().0;
+        self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
+    }
+
     /// The track must be among [`Node::ledgers`].
     pub fn status_of(&self, name: TrackName) -> Status {
         let (track, trust) = (self.track(name), self.ledgers.trust());
         let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
             (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
         };
-        let digest = self.ledgers.digest().0;
         Status {
             id: self.link.id,
             track: name,
@@ -106,8 +111,7 @@ impl Node {
             second_place_error: self.second.error.clone(),
             neighbours: self.link.neighbours.count() as u32,
             boats_in_range: self.link.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
-            neighbours_in_step: self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
-                as u32,
+            neighbours_in_step: self.neighbours_in_step() as u32,
             position: self.link.position().map(|position| position.coordinates()),
             records: self.ledgers.records().count(),
             amendments: trust.changes().count(),

@@ -10,7 +10,7 @@ pub enum Unproven {
     #[error("this shore reaches no majority ({why})")]
     CutOff { why: String },
     /// The shared log may have lost orders that only these shores still have.
-    #[error("etcd has lost its data or most of its members, and not every shore has given it what it knows ({} to come)", awaited.join(", "))]
+    #[error("etcd has lost data or most of its members, and has yet to get the orders of {}", if awaited.is_empty() { "every shore".into() } else { awaited.join(" and ") })]
     Unmerged { awaited: Vec<String> },
     #[error("shore has met no boat since it was restored or replaced")]
     Restored,

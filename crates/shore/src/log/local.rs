@@ -114,6 +114,7 @@ impl LocalLog {
     pub fn draft(&self, mut entry: Entry, ahead: usize) -> Bytes {
         entry.serial = self.serial + 1 + ahead as u64;
         entry.basis.term = self.end().0;
+        entry.basis.is_shared = true;
         entry.to_note()
     }
 

@@ -11,6 +11,7 @@ use driftnet_base::Time;
 use driftnet_release::{BoatId, Hash};
 use serde::{Deserialize, Serialize};
 
+use super::seal::{Members, Seals};
 use crate::timers::{LEASE, LOG_READ_INTERVAL};
 
 /// Names a log's whole contents.
@@ -45,9 +46,10 @@ pub struct LogReply {
     /// The batches that follow the request's head, or the first few of them.
     pub batches: Vec<Bytes>,
     pub leader: Option<BoatId>,
+    pub members: Members,
 }
 
-/// A stored value. A later format must be a further variant.
+/// A stored value. A later format must be a further variant. A [seal](super::seal) may follow it, which 0.2.0 ignores.
 #[derive(Serialize, Deserialize)]
 enum Batch {
     First {
@@ -78,7 +80,12 @@ pub(crate) struct Page {
     pub items: Vec<Item>,
     /// How many of the items come no later than the first batch that is complete.
     pub filling: usize,
-    pub writers: BTreeSet<BoatId>,
+    pub first_writer: Option<BoatId>,
+    /// The writers that knew of nothing more.
+    pub mergers: BTreeSet<BoatId>,
+    /// For each batch, its seal.
+    seals: Vec<Option<Members>>,
+    writers: BTreeSet<BoatId>,
     /// The writers of the first batch that is complete, and of those after it.
     later_writers: BTreeSet<BoatId>,
     is_complete: bool,
@@ -90,16 +97,23 @@ impl Page {
         let mut page = Self {
             items: Vec::new(),
             filling: 0,
+            first_writer: None,
+            mergers: BTreeSet::new(),
+            seals: Vec::new(),
             writers: BTreeSet::new(),
             later_writers: BTreeSet::new(),
             is_complete: false,
             reply,
         };
         for batch in &page.reply.batches {
-            let Ok(Batch::First { writer, items, is_complete }) = postcard::from_bytes(batch) else {
+            let Ok((Batch::First { writer, items, is_complete }, seal)) = postcard::take_from_bytes(batch)
+            else {
                 return Err("a later release of Driftnet has written to the log; upgrade this shore".into());
             };
             page.filling += if page.is_complete { 0 } else { items.len() };
+            page.first_writer.get_or_insert(writer);
+            page.mergers.extend(is_complete.then_some(writer));
+            page.seals.push(postcard::from_bytes(seal).ok());
             page.writers.insert(writer);
             page.items.extend(items);
             page.is_complete |= is_complete;
@@ -118,6 +132,7 @@ pub(crate) struct SharedLog {
     /// The shores that have completed this log, or written to it since.
     pub joined: BTreeSet<BoatId>,
     pub leader: Option<BoatId>,
+    pub seals: Seals,
     /// This shore has everything that was committed before this time.
     pub current_as_of: Option<Time>,
     /// If the last request failed: when it was sent, and why.
@@ -155,6 +170,14 @@ impl SharedLog {
         self.read_now();
     }
 
+    /// Adds a seal to the draft that was just proposed. `name` must be drawn at random, so that no two seals are alike.
+    pub fn seal_draft(&mut self, name: u32) {
+        let batch = self.draft.take().expect("a batch was just proposed").to_vec();
+        self.draft = Some(
+            postcard::to_extend(&(&self.seals.members, name), batch).expect("a Vec always has room").into(),
+        );
+    }
+
     /// Stops sending the draft. A draft that was sent may be committed all the same.
     pub fn abandon_draft(&mut self) -> Option<Bytes> {
         self.is_draft_sent = false;
@@ -185,21 +208,26 @@ impl SharedLog {
     /// Call once the page's items have taken effect. Returns whether the draft was among them. If another batch has taken
     /// its place, the draft is dropped, and its writer must decide again.
     pub fn handle_page(&mut self, page: Page) -> bool {
-        let Page { reply, items, writers, later_writers, is_complete, .. } = page;
+        let Page { reply, items, writers, later_writers, is_complete, seals, .. } = page;
         let sent_at = self.sent_at.take();
         self.failure = None;
         self.leader = reply.leader;
         self.joined.extend(if self.is_complete { writers } else { later_writers });
         self.is_complete |= is_complete;
         self.contents.extend(items.iter().flat_map(Item::parts).map(|bytes| Hash::of(bytes)));
-        self.head = reply.batches.iter().fold(self.head, |head, batch| head.after(batch));
+        self.seals.members = reply.members;
+        for (batch, seal) in reply.batches.iter().zip(seals) {
+            self.head = self.head.after(batch);
+            seal.into_iter().for_each(|members| self.seals.enter(self.head, members));
+        }
         let is_committed =
             reply.batches.first().is_some_and(|first| self.abandon_draft().as_ref() == Some(first));
         if self.head == reply.head {
             self.current_as_of = sent_at;
         } else if self.head.length >= reply.head.length {
             // The log has been emptied or put back. The shores read it afresh, and fill it again from their own disks.
-            *self = Self { read_at: self.read_at, ..Self::default() };
+            let seals = std::mem::take(&mut self.seals).after_putting_back();
+            *self = Self { read_at: self.read_at, seals, ..Self::default() };
         } else if reply.batches.is_empty() {
             self.failure = sent_at.map(|at| (at, "some of the log has been deleted; delete the rest".into()));
         } else {

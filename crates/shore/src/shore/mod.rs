@@ -32,7 +32,6 @@ use driftnet_node::{Node, Notice, Output, Outputs, Settings};
 use driftnet_release::{BoatId, Report, TrackName};
 use driftnet_store::Contents;
 
-pub use self::recovery::notes_of_restore;
 use self::{
     alerts::Troubles,
     cluster::Cluster,
@@ -42,6 +41,7 @@ use self::{
     rollout::Judging,
     tracks::OtherTracks,
 };
+pub use self::{cluster::Patience, recovery::notes_of_restore};
 use crate::{
     backhaul::Backhaul,
     delivery::Tracker,
@@ -170,6 +170,7 @@ impl Shore {
         let output = self.out.pop()?;
         if let Output::Submitted { ticket, .. } = &output {
             self.desk.callers.remove(ticket);
+            self.desk.new_releases.remove(ticket);
         }
         Some(output)
     }
@@ -217,7 +218,7 @@ impl Shore {
                 self.handle_second_answered(&found, was_read, was_blank);
             }
             Notice::Reviewed { has_neighbours, in_doubt } => {
-                self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review_recovery(has_neighbours, in_doubt);
                 self.review_signer();
                 self.review_summaries();
                 self.review_peers();

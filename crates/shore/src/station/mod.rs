@@ -9,7 +9,7 @@ use std::{
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket};
-use driftnet_release::{BoatId, Signature, TrackName};
+use driftnet_release::{BoatId, ReleaseId, Signature, TrackName};
 use driftnet_store::Contents;
 
 use self::boat::Boat;
@@ -18,7 +18,7 @@ use crate::{
     keys::{Credentials, SigningRequest},
     log::Token,
     orders::{Caller, Order, Refusal, TokenHash},
-    shore::Shore,
+    shore::{Patience, Shore},
     view::{BoatLog, Event, FleetView},
 };
 
@@ -53,11 +53,33 @@ impl Station {
 
     /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in.
     pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
-        let ticket = self.submit(now, bundle);
-        if let Self::Shore(shore) = self {
-            shore.set_caller(ticket, who);
+        match self {
+            Self::Boat(boat) => boat.node.submit(now, bundle),
+            Self::Shore(shore) => shore.submit(now, bundle, who),
         }
-        ticket
+    }
+
+    /// At one of several shores, returns a ticket that is answered once another of them holds the release's delta.
+    pub fn await_second_copy(&mut self, release: ReleaseId) -> Option<Ticket> {
+        if let Self::Shore(shore) = self { shore.await_second_copy(release) } else { None }
+    }
+
+    /// Call when a question about the fleet comes, and poll the outputs. Then wait until the station
+    /// [may answer](Self::may_answer), and take the [answer](Self::answer).
+    pub fn begin_question(&mut self, now: Time) {
+        if let Self::Shore(shore) = self {
+            shore.begin_question(now);
+        }
+    }
+
+    pub fn may_answer(&self, now: Time, asked_at: Time, patience: Patience) -> bool {
+        if let Self::Shore(shore) = self { shore.may_answer(now, asked_at, patience) } else { true }
+    }
+
+    /// The view, which is marked unless it is proven to have all that was confirmed before `asked_at`.
+    pub fn answer(&mut self, now: Time, asked_at: Time, track: TrackName) -> Option<FleetView> {
+        let Self::Shore(shore) = self else { return None };
+        Some(FleetView { may_be_old: shore.may_be_old(asked_at), ..self.fleet_on(now, track)? })
     }
 
     /// Takes an order for the default track, which [`Output::Submitted`] answers. A boat refuses every order.

@@ -6,13 +6,26 @@ use std::{fs, io::ErrorKind, path::Path};
 use anyhow::Result;
 use driftnet_node::Ledgers;
 use driftnet_release::{Part, Release};
+use driftnet_shore::Patience;
 use driftnet_store::{AUDIT, Contents, VolumeFile};
 
 use crate::{
-    commands::{carry::versions, list},
+    commands::{carry::versions, list, restored::doubt_of, timers},
     config::{self, Config},
+    control::Client,
     files,
 };
+
+/// Says if the other shores may have confirmed what this one lacks. Call before the copy is made.
+pub fn later_orders(config: &Config) -> Option<String> {
+    config.backhaul.as_ref().filter(|backhaul| !backhaul.etcd.is_empty())?;
+    let shore = Client::new(config).with_patience(Patience::Full).with_timeout(timers::CATCH_UP_TIMEOUT);
+    let why = match shore.status() {
+        Ok(station) => doubt_of(&station.fleet?)?.to_string(),
+        Err(_) => "this shore does not answer, and the others may have gone on".into(),
+    };
+    Some(format!("Warning: the backup may lack confirmed releases and orders, because {why}."))
+}
 
 /// Replaces each damaged file of the audit log by the second place's copy. Names those that have no sound copy.
 pub fn mend_audit_files(data: &Path, second: Option<&impl AsRef<Path>>) -> Result<Option<String>> {

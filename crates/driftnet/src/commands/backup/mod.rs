@@ -79,6 +79,7 @@ impl Backup {
 fn make(config: &Config, folder: &Path) -> Result<(Data, Vec<String>)> {
     identity::read_keys::<role::Rollout>(&config.identity)
         .context("only shore is backed up; name its config with --config")?;
+    let later_orders = gaps::later_orders(config);
     let remembered = data::read_second(&config.second, timers::BACKUP_SECOND_PLACE_TIMEOUT);
     let warning = remembered.as_ref().err().map(|error| {
         format!("Warning: the backup lacks whatever only {} holds: {error:#}.", config.second.display())
@@ -94,7 +95,7 @@ fn make(config: &Config, folder: &Path) -> Result<(Data, Vec<String>)> {
     )?;
     let volumes =
         gaps::mend_audit_files(&folder.join(config::DATA), warning.is_none().then_some(&config.second))?;
-    let warnings = [warning, volumes, gaps::models(&data.contents), gaps::api_files(folder)];
+    let warnings = [later_orders, warning, volumes, gaps::models(&data.contents), gaps::api_files(folder)];
     Ok((data, warnings.into_iter().flatten().collect()))
 }
 

@@ -19,8 +19,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
-use driftnet_release::{TrackName, Version};
-use driftnet_shore::{Caller, Order};
+use driftnet_release::{ReleaseId, TrackName, Version};
+use driftnet_shore::{Caller, Order, Patience};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
@@ -48,7 +48,7 @@ const UNNOTED: &str = "the second place does not count until the data folder has
 pub enum VerifiedRequest {
     /// The loop fills in the fields that only the node knows.
     About(About),
-    Status,
+    Status(Patience),
     Records,
     /// Only the records in the [outline](driftnet_node::Ledgers::outline).
     Outline,
@@ -56,6 +56,8 @@ pub enum VerifiedRequest {
     RootsRecords,
     Order(Order, Caller),
     Submit(BundlePart, Caller),
+    /// Answered once the release would outlast the loss of this shore, if there are others.
+    SecondCopy(ReleaseId),
     Hold(Duration),
     Doubt(Version),
     FileList(file_list::Lines),
@@ -167,7 +169,7 @@ impl Server {
         let ask = |request| self.ask_about(track, stream, request);
         match call.request {
             Request::About => ask(VerifiedRequest::About(self.about.clone())),
-            Request::Status => ask(VerifiedRequest::Status),
+            Request::Status => ask(VerifiedRequest::Status(call.patience)),
             Request::Records => ask(VerifiedRequest::Records),
             Request::Outline => ask(VerifiedRequest::Outline),
             Request::Order(order) => self.confirm(stream, ask(VerifiedRequest::Order(order, caller))?),

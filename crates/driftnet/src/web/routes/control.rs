@@ -20,12 +20,14 @@ pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpE
     let mut input = upload(body);
     let read_call = move || wire::receive(&mut input, LARGEST_JSON as u32).map(|call| (call, input));
     // The token says who is calling, whatever the call claims.
-    let (Call { track, request, who: _ }, mut input) = task::spawn_blocking(|| panics::contain(read_call))
-        .await??
-        .map_err(|error| HttpError::bad_request(format!("{error:#}")))?;
+    let (Call { track, request, patience, who: _ }, mut input) =
+        task::spawn_blocking(|| panics::contain(read_call))
+            .await??
+            .map_err(|error| HttpError::bad_request(format!("{error:#}")))?;
     let relay = holder.stream(lane(&request), move |station, out| {
-        let reply =
-            wire::in_pieces(out, |download| station.on_track(track).relay(request, &mut input, download))?;
+        let reply = wire::in_pieces(out, |download| {
+            station.on_track(track).with_patience(patience).relay(request, &mut input, download)
+        })?;
         Ok(wire::send(out, &reply)?)
     });
     relay.await

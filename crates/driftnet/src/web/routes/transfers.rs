@@ -87,7 +87,8 @@ async fn bundle(
     holder: &Holder,
     wants_delta: impl Fn(&Release) -> bool + Send + 'static,
 ) -> Result<Response, HttpError> {
-    let body = holder
-        .stream(Lane::Transfer, |shore, out| ExportContents::choose(shore, wants_delta)?.write(shore, out));
+    let body = holder.stream(Lane::Transfer, |shore, out| {
+        ExportContents::choose(shore, wants_delta)?.if_current()?.write(shore, out)
+    });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body.await?).into_response())
 }

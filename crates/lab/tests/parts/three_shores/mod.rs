@@ -38,8 +38,9 @@ pub struct ThreeShores {
     unanswered: [Vec<usize>; 3],
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SharedLog {
+    pub members: BTreeSet<u64>,
     pub batches_read: usize,
     batches: Vec<Bytes>,
     head: Head,
@@ -198,6 +199,11 @@ impl SharedLog {
         let batches =
             Vec::from_iter(self.batches.iter().skip(request.head.length as usize).take(64).cloned());
         self.batches_read += batches.len();
-        LogReply { head: self.head, batches, leader: self.lease.map(|(leader, _)| leader) }
+        LogReply {
+            head: self.head,
+            batches,
+            leader: self.lease.map(|(leader, _)| leader),
+            members: self.members.clone(),
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::mem;
 
 use driftnet_base::Time;
 use driftnet_node::{Output, Ticket, Unconfirmed};
-use driftnet_release::{Part, Release};
+use driftnet_release::{Part, Release, ReleaseId};
 
 use crate::{
     shore::Shore,
@@ -34,6 +34,17 @@ impl Shore {
             copied: (0, now),
             accompanied_at: now,
         });
+    }
+
+    /// For a release that is handed in again. Its first caller may have been told that the copy failed.
+    pub(crate) fn await_second_copy(&mut self, id: ReleaseId) -> Option<Ticket> {
+        self.cluster.as_ref()?;
+        let mut kept = self.node.deltas_to_keep().into_iter().map(|(release, _)| release);
+        let release = kept.find(|it| it.id() == id && !self.node.ledgers().is_rolled_back(it))?;
+        let ticket = self.node.ticket();
+        self.confirm_once_shared(ticket, Some(release));
+        self.read_shared_log_now();
+        Some(ticket)
     }
 
     /// `is_shared` says that the shared log has all that this shore has.

@@ -5,7 +5,7 @@
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
-//! - `vouching`: when a shore that has started may trust its tokens.
+//! - `reads`, `vouching`: how a shore proves that it has read the shared log, and that the log itself lacks nothing.
 //! - `company`, `clocks`: the other shores that are known, and the one clock that they all go by.
 //! - `charge`: which shore leads, judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
@@ -16,6 +16,7 @@ mod clocks;
 mod company;
 mod confirming;
 mod orders;
+mod reads;
 mod replication;
 mod revocations;
 mod strays;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 use driftnet_base::Time;
 use driftnet_release::{BoatId, Record, RecordId, Verified};
 
+pub use self::reads::Patience;
 use super::Shore;
 use crate::{
     backhaul::{Body, Input, Message, Output, Standing},
@@ -103,6 +105,9 @@ impl Shore {
                     (&Input::Connected(peer), Some(cluster)) => cluster.handle_connected(now, peer),
                     (&Input::Disconnected(peer), Some(cluster)) => cluster.company.note_dropped(now, peer),
                     _ => {}
+                }
+                if matches!(input, Input::Message(from, Message(Body::InStep)) if !from.is_shore()) {
+                    self.recovery.note_equal_records();
                 }
                 let meets_a_shore = matches!(input, Input::Connected(peer) if peer.is_shore());
                 let needs_review = self.backhaul.handle(now, &mut self.node, input);

@@ -17,7 +17,7 @@ use crate::{
     log::{AuditAction, Author, Entry, Proposal, shared::Item},
     orders::Refusal,
     shore::Shore,
-    timers::{COMMIT_TIMEOUT, LONGEST_RUSH, LULL, MAJORITY_TIMEOUT},
+    timers::{COMMIT_TIMEOUT, LONGEST_RUSH, LULL},
 };
 
 #[derive(Default)]
@@ -73,9 +73,18 @@ impl Shore {
             record: record.map(|record| record.bytes.clone()),
             note: Some(self.log.draft(entry, place)),
         };
+        let is_vouched_for = entries.iter().any(|(entry, _)| entry.action == AuditAction::CaughtUp);
         let items = entries.into_iter().enumerate().map(item).collect();
         let writer = self.node.id();
         self.cluster().log.propose(writer, items, false);
+        if is_vouched_for {
+            self.seal_draft();
+        }
+    }
+
+    fn seal_draft(&mut self) {
+        let name = self.node.rng().u32(..);
+        self.cluster().log.seal_draft(name);
     }
 
     pub(super) fn handle_draft_committed(&mut self) {
@@ -99,6 +108,10 @@ impl Shore {
         cluster.orders.rush.follow(now, cluster.log.length());
         cluster.orders.proposed.take_if(|_| !cluster.log.has_draft());
         let is_shared = self.share();
+        if is_shared && self.cluster().log.failure.is_none() && self.is_seal_due() {
+            self.propose(Vec::new());
+            self.seal_draft();
+        }
         while let Some(ending) = self.decide_next(is_shared).or_else(|| self.give_up_on_one()) {
             self.finish_order(ending);
         }
@@ -149,10 +162,7 @@ impl Shore {
         let deadline = |ticket, since: Time| match &log.failure {
             Some(_) if self.check_caller(ticket).is_err() => since,
             _ if may_be_committed(ticket) => since + COMMIT_TIMEOUT,
-            Some((at, _)) if *at >= since => {
-                since.min(log.current_as_of.unwrap_or(self.started)) + MAJORITY_TIMEOUT
-            }
-            _ => since + MAJORITY_TIMEOUT,
+            _ => self.deadline_for_a_read(since),
         };
         let ticket = self.desk.queue.ready().find(|it| self.now >= deadline(it.ticket, it.since))?.ticket;
         let why = cluster.why_no_majority();

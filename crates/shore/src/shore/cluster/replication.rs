@@ -96,6 +96,11 @@ impl Shore {
         cluster.shared_up_to == Some(self.mark(cluster))
     }
 
+    /// Whether this shore and every other have given the shared log all that they have.
+    pub(crate) fn have_all_merged(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|it| self.has_shared_all(it)) && self.unmerged_shores().is_none()
+    }
+
     /// Whether a snapshot of the state may be entered now. Any shore may need one, for an entry that only it has.
     pub(crate) fn may_sum_up(&self) -> bool {
         self.cluster.as_ref().is_none_or(|it| {

@@ -1,18 +1,23 @@
-//! When a shore that has started may trust its tokens. It may have been off during a revocation, or have an old disk.
+//! When the shared log can be taken to hold every order.
 //!
-//! It must have read the shared log. If that log got its tokens from some shore's disk, it may be just as old, so most of
-//! the shores must also have given it what they know.
+//! A log is in doubt if it was filled again from some shore's disk, or its [seal](crate::log::seal) is broken. Any shore may
+//! then be the only one that has the last pause or release. The doubt ends with a new seal, which a shore writes once every
+//! shore has given the log what it knows, or the operator has vouched for it.
+//!
+//! A shore that has started takes no token until it has read the log. If that may lack a revocation, most shores must have
+//! merged too. To wait for all would end the API, and its rollbacks, for as long as one is broken.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem};
 
 use driftnet_base::Time;
 use driftnet_release::BoatId;
 
 use super::Cluster;
 use crate::{
-    log::{AuditAction, Entry, shared::Page},
+    findings::{Trouble, Unproven},
+    log::{AuditAction, Entry, seal::Seal, shared::Page},
     shore::Shore,
-    timers::ROLLBACK_SHARE_TIMEOUT,
+    timers::{HELLO_INTERVAL, ROLLBACK_SHARE_TIMEOUT},
 };
 
 #[derive(Default)]
@@ -20,19 +25,29 @@ pub(super) struct Vouching {
     was_filled_with_tokens: bool,
     /// Whether the log got any token or rollout from some shore's disk.
     pub was_filled_with_orders: bool,
-    /// The shores that have written to the log, or have had time to. One on 0.2.0 writes only if it has news.
+    /// Whether the shore that filled the log had shared another before.
+    was_refilled: bool,
+    /// Whether the seal was broken at the last review.
+    was_broken: bool,
+    /// The shores that have given the log all that they have, or have had time to. One on 0.2.0 writes only if it has news.
     merged: BTreeSet<BoatId>,
     /// The shores that have read as far as this one, and since when.
     in_step: (BTreeSet<BoatId>, Time),
-    is_done: bool,
+    takes_tokens: bool,
 }
 
 impl Cluster {
     /// Call before the page is counted as read.
     pub(super) fn note_origin_of(&mut self, page: &Page) {
-        self.vouching.merged.extend(&page.writers);
+        if self.log.length() == 0 {
+            let was_refilled = page.first_writer.is_some_and(|it| it != BoatId::SHORE);
+            self.vouching =
+                Vouching { takes_tokens: self.vouching.takes_tokens, was_refilled, ..Vouching::default() };
+        }
+        self.vouching.merged.extend(&page.mergers);
         let filling = if self.log.is_complete { &[] } else { &page.items[..page.filling] };
         for entry in filling.iter().flat_map(|item| &item.note).map(Entry::from_note) {
+            self.vouching.was_refilled |= entry.basis.is_shared || entry.basis.sharing.is_some();
             self.vouching.was_filled_with_orders |= entry.grants_something();
             let brings_tokens = entry.basis.snapshot.is_some_and(|it| !it.tokens.valid.is_empty())
                 || matches!(
@@ -43,22 +58,52 @@ impl Cluster {
             self.vouching.was_filled_with_tokens &= !entry.basis.suspends_tokens;
         }
     }
+
+    fn is_log_in_doubt(&self) -> bool {
+        match self.log.seals.state() {
+            Seal::Absent => self.vouching.was_refilled || self.log.seals.was_put_back,
+            seal => seal == Seal::Broken,
+        }
+    }
+
+    /// The other shores that have yet to merge, by name or address.
+    fn awaited(&self) -> Vec<String> {
+        let seen = self.company.seen.iter().filter(|(id, _)| !self.vouching.merged.contains(id));
+        seen.map(|(_, seen)| &seen.name).chain(&self.company.unanswered).cloned().collect()
+    }
 }
 
 impl Shore {
     /// Whether this shore has every revocation from before its start.
     pub(crate) fn knows_of_revocations(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| it.vouching.is_done)
+        self.cluster.as_ref().is_none_or(|it| it.vouching.takes_tokens)
+    }
+
+    pub(crate) fn unmerged_shores(&self) -> Option<Unproven> {
+        let cluster = self.cluster.as_ref().filter(|it| it.is_log_in_doubt())?;
+        Some(Unproven::Unmerged { awaited: cluster.awaited() })
+    }
+
+    pub(super) fn is_seal_due(&self) -> bool {
+        // The driver needs a moment to say which other shores there are.
+        let knows_the_others = self.now - self.started >= HELLO_INTERVAL;
+        self.cluster.as_ref().is_some_and(|it| match it.is_log_in_doubt() {
+            true => knows_the_others && it.awaited().is_empty(),
+            false => it.log.seals.names_other_members(),
+        })
     }
 
     pub(super) fn review_vouching(&mut self) {
-        let Some(Cluster { vouching, log, company, has_read_log: true, .. }) = &mut self.cluster else {
-            return;
-        };
-        if vouching.is_done || !log.is_complete {
-            return;
+        let is_read = |it: &&mut Cluster| it.log.is_complete && it.log.current_as_of.is_some();
+        let Some(cluster) = self.cluster.as_mut().filter(is_read) else { return };
+        let (seal, Cluster { vouching, log, .. }) = (cluster.log.seals.state(), &mut *cluster);
+        if !mem::replace(&mut vouching.was_broken, seal == Seal::Broken) && seal == Seal::Broken {
+            (vouching.merged, vouching.in_step) = Default::default();
         }
-        let in_step = self.backhaul.shores().filter(|(_, peer)| peer.log_length == log.length());
+        let in_step = self
+            .backhaul
+            .shores()
+            .filter(|(_, peer)| peer.log_length == log.length() && peer.trouble != Some(Trouble::NoMajority));
         let in_step = BTreeSet::from_iter(in_step.map(|(id, _)| id));
         if in_step != vouching.in_step.0 {
             vouching.in_step = (in_step, self.now);
@@ -66,7 +111,13 @@ impl Shore {
             vouching.merged.extend(in_step);
         }
         vouching.merged.insert(self.node.id());
-        let shores = 1 + company.seen.len() + company.unanswered.len();
-        vouching.is_done = !vouching.was_filled_with_tokens || 2 * vouching.merged.len() > shores;
+        let may_lack_a_revocation = match seal {
+            Seal::Absent => vouching.was_filled_with_tokens,
+            // The entries of 0.2.0 do not say that they were shared, so a refill with those looks like a first filling.
+            Seal::Whole => vouching.was_filled_with_tokens && !vouching.was_refilled,
+            Seal::Broken => true,
+        };
+        cluster.vouching.takes_tokens |=
+            !may_lack_a_revocation || cluster.vouching.merged.len() > cluster.awaited().len();
     }
 }

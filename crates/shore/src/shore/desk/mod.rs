@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_node::Ticket;
+use driftnet_node::{BundlePart, Ticket};
 use driftnet_release::{TrackName, Version};
 
 use self::queue::{Pending, Queue};
@@ -30,6 +30,8 @@ const MOST_PLAN_BYTES: usize = 256 << 10;
 pub(crate) struct Desk {
     /// Who is waiting for the answer to each ticket.
     pub callers: BTreeMap<Ticket, Caller>,
+    /// The tickets under which a new release was handed in.
+    pub new_releases: BTreeSet<Ticket>,
     pub queue: Queue,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
@@ -51,8 +53,17 @@ impl Shore {
         ticket
     }
 
-    pub(crate) fn set_caller(&mut self, ticket: Ticket, who: Caller) {
+    pub(crate) fn submit(&mut self, now: Time, part: BundlePart, who: Caller) -> Ticket {
+        self.listen();
+        let is_new_release = self.is_new_release(&part);
+        // One of several shores decides once it has read their log.
+        if let (true, None, Err(refusal)) = (is_new_release, &self.cluster, self.check_proof()) {
+            return self.node.refuse(refusal.to_string());
+        }
+        let ticket = self.node.submit(now, part);
         self.desk.callers.insert(ticket, who);
+        self.desk.new_releases.extend(is_new_release.then_some(ticket));
+        ticket
     }
 
     /// With no order, the ticket is that of signed records which the node holds.
@@ -84,8 +95,8 @@ impl Shore {
 
     /// Call only while nothing is being saved. Returns whether a lone shore's next stage has had its turn.
     pub(crate) fn sign_next_order(&mut self) -> bool {
-        let is_due =
-            |it: &&Pending| self.recovery.has_met_a_boat || self.now - it.since >= STAGE_ORDER_TIMEOUT;
+        let is_ready = || self.recovery.has_met_a_boat && self.check_proof().is_ok();
+        let is_due = |it: &&Pending| is_ready() || self.now - it.since >= STAGE_ORDER_TIMEOUT;
         let next = self.waiting_stages().next().filter(is_due).map(|it| it.ticket);
         next.is_some_and(|ticket| self.serve(ticket))
     }
@@ -119,12 +130,18 @@ impl Shore {
 
     /// The only way by which an order takes effect. The order stays in the queue.
     pub(crate) fn carry_out(&mut self, ticket: Ticket) -> Result<(), Refusal> {
-        let result = self.on_track_of(ticket, |shore| match shore.check(ticket)? {
-            Some(order) => shore.obey(ticket, order),
-            None => {
-                shore.propose_records(shore.node.held_records(ticket)?, Author::Operator, Some(ticket));
-                Ok(())
+        let result = self.on_track_of(ticket, |shore| {
+            let order = shore.check(ticket)?;
+            if shore.desk.queue.get(ticket).signs_a_stage() || shore.desk.new_releases.contains(&ticket) {
+                shore.check_proof()?;
             }
+            match order {
+                Some(order) => shore.obey(ticket, order)?,
+                None => {
+                    shore.propose_records(shore.node.held_records(ticket)?, Author::Operator, Some(ticket))
+                }
+            }
+            Ok(())
         });
         self.desk.queue.get(ticket).awaits_signer = matches!(result, Err(Refusal::AwaitingSigner(_)));
         result
@@ -217,6 +234,7 @@ impl Shore {
             Order::Logs(boats) => self.ask_for_logs(ticket, &boats)?,
             Order::MakeToken { name, role, hash } => self.make_token(ticket, name, role, hash)?,
             Order::RevokeToken(name) => self.revoke_token(ticket, name)?,
+            Order::Vouch => self.waive_proof(ticket)?,
             Order::ConfirmTokens => self.confirm_tokens(ticket)?,
         }
         Ok(())

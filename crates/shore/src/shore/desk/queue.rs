@@ -3,7 +3,7 @@
 //! | An order that is | At a lone shore waits for | At one of several waits for |
 //! |---|---|---|
 //! | A rollback or a revocation | Nothing | Nothing |
-//! | A stage | Earlier stages, the disk and a first boat | Earlier stages, and its turn at the shared log |
+//! | A stage | Earlier stages, the disk, a first boat and any proof | Earlier stages, and its turn at the shared log |
 //! | Anything else | Nothing | Its turn at the shared log |
 //!
 //! Any order may then wait for the signer. That holds up no other order, except that stages keep their sequence.
@@ -48,6 +48,11 @@ impl Pending {
 
     pub fn is_stage(&self) -> bool {
         matches!(self.order, Some(Order::Stage(_) | Order::Promote(_) | Order::PromoteAsShown(_)))
+    }
+
+    /// A retry is signed as a stage too.
+    pub fn signs_a_stage(&self) -> bool {
+        self.is_stage() || matches!(self.order, Some(Order::Retry(..)))
     }
 
     fn widens(&self, track: TrackName, version: Version) -> bool {

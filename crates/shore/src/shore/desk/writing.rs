@@ -29,9 +29,12 @@ impl Shore {
     /// Adds an entry to the log. With a ticket it is an order, in the name of the caller, who is answered.
     /// Without one it is a conclusion, which every shore draws and only the one in charge writes down.
     pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
-        if ticket.is_none() && !self.is_in_charge() {
-            return;
+        if ticket.is_some() || self.is_in_charge() {
+            self.write_down(version, action, ticket);
         }
+    }
+
+    pub(crate) fn write_down(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
         self.desk.unsaved = self.node.cannot_save().map_or(0, |_| self.desk.unsaved + 1);
         let entry = self.entry(version, action, ticket);
         self.append(None, Proposal { entry, record: None, ticket });

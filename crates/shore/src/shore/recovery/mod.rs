@@ -23,6 +23,7 @@ pub(crate) struct Recovery {
     /// Whether shore has compared records with a boat since the start.
     pub has_met_a_boat: bool,
     has_neighbours_since: Option<Time>,
+    catching_up: restore::CatchingUp,
     /// Since when the second place has gone unread.
     unsure_since: Option<Time>,
     /// Some entries may be missing, so the next one must open a term.
@@ -40,6 +41,7 @@ impl Recovery {
         Self {
             has_met_a_boat: false,
             has_neighbours_since: None,
+            catching_up: restore::CatchingUp::new(entries),
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
@@ -47,8 +49,8 @@ impl Recovery {
         }
     }
 
-    /// `in_doubt` is whether a neighbour claims to have records that shore lacks.
-    pub fn review(&mut self, now: Time, has_neighbours: bool, in_doubt: bool) {
+    /// For a shore that was not restored. `in_doubt` is whether a neighbour claims to have records that shore lacks.
+    fn review(&mut self, now: Time, has_neighbours: bool, in_doubt: bool) {
         self.has_neighbours_since = has_neighbours.then(|| self.has_neighbours_since.unwrap_or(now));
         let patience = if in_doubt { CLAIMED_RECORDS_TIMEOUT } else { FIRST_BOAT_DELAY };
         self.has_met_a_boat |= self.has_neighbours_since.is_some_and(|since| now - since >= patience);

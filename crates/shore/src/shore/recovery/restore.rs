@@ -1,11 +1,19 @@
 //! A shore that is made from a backup, or in another's place. It knows nothing of the orders and records that came after.
 //!
-//! The log says so, and says when shore has caught up, so a restart in between changes nothing.
+//! It has caught up once a shore that kept its own records has merged them. With no such shore, it needs a boat with the
+//! very same records, and fresh reports from most boats, of which none names a later version. One boat is not enough, since
+//! it may have been away since the backup.
+//!
+//! The log tells of the restore, and says when shore has caught up, so a restart in between changes nothing.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
 
+use super::Recovery;
 use crate::{
+    findings::Unproven,
     log::{AuditAction, Author, Entry, LocalLog, State},
     shore::Shore,
 };
@@ -30,19 +38,91 @@ pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>,
     (entries.map(|entry| log.note_for(entry)).collect(), paused)
 }
 
+/// What this run has found towards the proof.
+#[derive(Default)]
+pub(super) struct CatchingUp {
+    /// Any restore that this shore reads of is another's.
+    has_kept_its_own: bool,
+    has_equal_records: bool,
+    /// How many boats have reported since the start, and know of no later version.
+    agreeing: usize,
+    is_proven: bool,
+}
+
+impl CatchingUp {
+    pub fn new(entries: &[Entry]) -> Self {
+        let has_kept_its_own = !entries.is_empty() && !State::of(entries).branches.awaits_catching_up();
+        Self { has_kept_its_own, ..Self::default() }
+    }
+}
+
+impl Recovery {
+    /// A boat has shown that it has no record which shore lacks.
+    pub fn note_equal_records(&mut self) {
+        (self.has_met_a_boat, self.catching_up.has_equal_records) = (true, true);
+    }
+
+    /// A shared log with no open restore has every stage, which a lone shore can be sure of only by asking a boat.
+    pub fn note_whole_log(&mut self) {
+        self.has_met_a_boat = true;
+        self.catching_up = CatchingUp { has_kept_its_own: true, ..CatchingUp::default() };
+    }
+}
+
 impl Shore {
-    /// Whether shore was restored, and may still lack records or owe a rollback.
+    pub(crate) fn review_recovery(&mut self, has_neighbours: bool, in_doubt: bool) {
+        if !self.state.branches.awaits_catching_up() {
+            self.recovery.review(self.now, has_neighbours, in_doubt);
+        } else if self.node.neighbours_in_step() > 0 {
+            self.recovery.note_equal_records();
+        }
+    }
+
+    pub(crate) fn unproven_restore(&self) -> Option<Unproven> {
+        let CatchingUp { has_equal_records, agreeing, is_proven, .. } = self.recovery.catching_up;
+        (self.state.branches.awaits_catching_up() && !is_proven).then(|| match has_equal_records {
+            true => Unproven::FewBoats {
+                agreeing,
+                boats: self.credentials.roster(self.node.ledger()).boats.len(),
+            },
+            false => Unproven::Restored,
+        })
+    }
+
+    fn seek_proof(&mut self) {
+        let boats = self.credentials.roster(self.node.ledger()).boats;
+        let (mut heard, mut ahead) = (BTreeSet::new(), BTreeSet::new());
+        self.on_each_track(|shore| {
+            let ledger = shore.node.ledger_of(shore.track);
+            let newest = shore.newest_version();
+            for report in boats.iter().filter_map(|boat| shore.reports.since_start(boat.id)) {
+                let named = report.state.newest;
+                heard.insert(report.boat);
+                ahead.extend(
+                    (named > newest && !ledger.trust().has_withdrawn(shore.track, named))
+                        .then_some(report.boat),
+                );
+            }
+        });
+        let (have_all_merged, found) = (self.have_all_merged(), &mut self.recovery.catching_up);
+        found.agreeing = heard.len() - ahead.len();
+        let by_boats = found.has_equal_records && 2 * found.agreeing > boats.len();
+        found.is_proven |= ahead.is_empty() && (by_boats || found.has_kept_its_own && have_all_merged);
+        self.recovery.has_met_a_boat |= found.is_proven;
+    }
+
+    /// Whether shore was restored, and has met no boat or still owes a rollback.
     pub(crate) fn is_behind(&self) -> bool {
         !self.recovery.has_met_a_boat && self.state.branches.awaits_catching_up()
-            || self.owed_rollback().is_some() && self.credentials.key(self.node.ledger_of(self.track)).is_ok()
+            || self.owed_rollback().is_some() && !self.lacks_rollout_key()
     }
 
     /// The operator rolls back a number. A restored shore may have signed that for a release which was since withdrawn,
     /// and only then have learnt of the one that has the number now.
     fn owed_rollback(&self) -> Option<Version> {
         let is_owed = |&(version, is_published): &(Version, bool)| {
-            // Until shore has compared records it publishes nothing, so the release came in an export.
-            let is_new = is_published && self.recovery.has_met_a_boat;
+            // Until shore has its proof it publishes nothing, so the release came in an export.
+            let is_new = is_published && self.recovery.catching_up.is_proven;
             !is_new && self.node.ledger_of(self.track).live_release(version).is_ok()
         };
         self.state.branches.blind_rollbacks(self.track).find(is_owed).map(|(version, _)| version)
@@ -57,9 +137,15 @@ impl Shore {
 
     /// Call only while nothing is being saved.
     pub(crate) fn log_catching_up(&mut self) {
-        let has_caught_up = self.recovery.has_met_a_boat && self.state.branches.awaits_catching_up();
-        if has_caught_up && !self.on_any_track(|shore| shore.owed_rollback().is_some()) {
-            self.audit(self.newest_version(), AuditAction::CaughtUp, None);
+        if !self.state.branches.awaits_catching_up() || self.state.branches.is_forked() {
+            return;
+        }
+        self.seek_proof();
+        let CatchingUp { is_proven, has_kept_its_own, .. } = self.recovery.catching_up;
+        // The shore in charge may be the restored one, which cannot know what another has kept.
+        let may_say_so = is_proven && (has_kept_its_own || self.is_in_charge());
+        if may_say_so && !self.on_any_track(|shore| shore.owed_rollback().is_some()) {
+            self.write_down(self.newest_version(), AuditAction::CaughtUp, None);
         }
     }
 }
