@@ -49,6 +49,13 @@ impl<W: Write> BundleWriter<W> {
         Ok(bundle)
     }
 
+    /// An export that may be old has no charter. So any station can import it, and no release of Driftnet signs by it.
+    pub fn unproven_export(out: W, ledger: &Ledger) -> io::Result<Self> {
+        let mut bundle = Self::new(out, ledger)?;
+        ledger.records().filter(|it| !it.content.is_roots()).try_for_each(|record| bundle.record(record))?;
+        Ok(bundle)
+    }
+
     pub fn record(&mut self, record: &Verified<Record>) -> io::Result<()> {
         self.entry(RECORD, &record.bytes)
     }
@@ -120,7 +127,7 @@ impl<R: Read> BundleReader<R> {
         let mut entry = read_entry(&mut input)?;
         let export = entry.0 == CHARTER;
         let charter = export.then(|| Trust::from_bytes(entry.1.clone())).transpose().context(CUT_SHORT)?;
-        let trust = trust.or(charter.clone()).context("it was not written by `driftnet export`")?;
+        let trust = trust.or(charter.clone()).context("it was not written by `driftnet export`, or that warned that it may be old; export again at a station that is up to date")?;
         if let Some(charter) = charter {
             ensure!(charter.bytes() == trust.bytes(), "it is another fleet's");
             entry = read_entry(&mut input)?;

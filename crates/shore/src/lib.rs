@@ -44,7 +44,7 @@ pub use self::{
         Watch, rollback,
     },
     reports::Heard,
-    shore::{Shore, notes_of_restore},
+    shore::{Patience, Shore, notes_of_restore},
     station::Station,
     view::{BoatLog, BoatView, Event, FleetView, HoldOrder, HoldView, ShoreView, TrialView},
 };

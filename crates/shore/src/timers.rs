@@ -126,6 +126,8 @@ pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
 /// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs
 /// time out twice. The refusal comes at shore's next turn, and must reach the caller within 12 seconds.
 pub(crate) const MAJORITY_TIMEOUT: Duration = millis(10_500);
+/// How long a question waits for a read of the shared log, before shore answers with what it has and marks that.
+pub(crate) const QUESTION_TIMEOUT: Duration = seconds(2);
 /// An order that has been sent to the log can no longer be refused, so shore waits this long to learn how it ended.
 pub(crate) const COMMIT_TIMEOUT: Duration = seconds(30);
 /// How long the confirmation of a rollback waits for the shared log to have it.

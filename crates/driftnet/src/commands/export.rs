@@ -6,12 +6,13 @@ use anyhow::Result;
 use clap::Args;
 use driftnet_node::Ledgers;
 use driftnet_release::Release;
+use driftnet_shore::Unproven;
 use serde_json::json;
 
 use super::{
     ClientArgs, Format,
     carry::{numbers, versions},
-    restored::caught_up,
+    restored::{await_proof, refusal},
     terminal::busy,
 };
 use crate::{
@@ -43,7 +44,6 @@ pub struct Export {
 impl Export {
     pub fn run(self, format: Format) -> Result<()> {
         let station = self.station.client()?;
-        caught_up(&station)?;
         let contents = ExportContents::choose(&station, |release| {
             let is_too_old = release.track() == station.track() && release.version.0 <= self.after;
             !self.records_only && self.station.local.is_about(release.track()) && !is_too_old
@@ -60,9 +60,15 @@ impl Export {
                 versions(&lacking)
             ));
         }
+        if let Some(why) = &contents.may_be_old {
+            warn(format_args!(
+                "Warning: this export may be old, because {why}. Stations can import it, but `rotate` and `publish` refuse it; for those, {}.",
+                why.remedy()
+            ));
+        }
         let records = contents.ledgers.records().count();
         format.tell(
-            json!({ "records": records, "deltas": numbers(&held), "lacking": numbers(&lacking) }),
+            json!({ "records": records, "deltas": numbers(&held), "lacking": numbers(&lacking), "may_be_old": contents.may_be_old }),
             format_args!("Exported {records} records. Deltas: {}.", versions(&held)),
         )
     }
@@ -74,10 +80,16 @@ pub struct ExportContents {
     /// Of the releases that are wanted: those whose whole delta the station holds, and the others.
     held: Vec<Release>,
     lacking: Vec<Release>,
+    may_be_old: Option<Unproven>,
 }
 
 impl ExportContents {
     pub fn choose(station: &Client, wants_delta: impl Fn(&Release) -> bool) -> Result<Self> {
+        let (_, may_be_old) = await_proof(station)?;
+        // Such a shore has nothing but its backup to give.
+        if let Some(why @ Unproven::Restored) = may_be_old {
+            return Err(refusal(why));
+        }
         let (ledgers, in_demand) = (station.ledgers()?, station.about()?.deltas_in_demand);
         let listed = station.every_status()?.into_iter().flat_map(|track| track.status.releases);
         let whole: BTreeSet<_> =
@@ -85,13 +97,21 @@ impl ExportContents {
         let releases = ledgers.iter().flat_map(|ledger| ledger.in_demand(in_demand).into_iter().rev());
         let wanted = releases.filter(|release| wants_delta(release)).cloned();
         let (held, lacking) = wanted.partition(|release| whole.contains(&release.id().0.to_string()));
-        Ok(Self { ledgers, held, lacking })
+        Ok(Self { ledgers, held, lacking, may_be_old })
+    }
+
+    /// For a caller who would not see a warning.
+    pub fn if_current(self) -> Result<Self> {
+        self.may_be_old.clone().map_or(Ok(self), |why| Err(refusal(why)))
     }
 
     /// The records of every track go in, or a rotation that was made from the export would withdraw the other tracks' releases.
     pub fn write(&self, station: &Client, out: &mut dyn Write) -> Result<()> {
         let Self { ledgers, held, .. } = self;
-        let mut bundle = BundleWriter::export(out, ledgers.main())?;
+        let mut bundle = match self.may_be_old {
+            None => BundleWriter::export(out, ledgers.main())?,
+            Some(_) => BundleWriter::unproven_export(out, ledgers.main())?,
+        };
         let mut of_others =
             ledgers.records().filter(|it| it.content.track().is_some_and(|it| !it.is_default()));
         of_others.try_for_each(|record| bundle.record(record))?;

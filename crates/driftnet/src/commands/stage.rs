@@ -118,7 +118,8 @@ pub struct Rollback {
 
 impl Rollback {
     pub fn run(self, format: Format) -> Result<()> {
-        let (station, version) = (self.station.client()?, Version(self.version));
+        let (station, version) =
+            (self.station.client()?.with_patience(shore::Patience::None), Version(self.version));
         let ledger = station.outline()?;
         let (key, rollback) = (self.key_here(&ledger)?, shore::rollback(&ledger, version)?);
         let reverts = Reverts::foresee(version, &ledger, &station);

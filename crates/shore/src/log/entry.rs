@@ -42,6 +42,9 @@ pub struct Basis {
     pub(crate) term: Term,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) sharing: Option<Sharing>,
+    /// The entry was drafted for the log of several shores.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_shared: bool,
     /// The entry is void if any entry says that it overtook this one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_conditional: bool,

@@ -6,6 +6,7 @@
 mod entry;
 mod local;
 mod note;
+pub(crate) mod seal;
 pub(crate) mod shared;
 mod sharing;
 mod state;

@@ -63,6 +63,8 @@ pub enum Order {
     RevokeToken(String),
     /// Accept the tokens that a restore has suspended.
     ConfirmTokens,
+    /// Go on with the orders and records that are here, though shore cannot prove that they are all.
+    Vouch,
 }
 
 impl Order {
@@ -80,6 +82,7 @@ impl Order {
             Self::MakeToken { .. }
             | Self::RevokeToken(_)
             | Self::ConfirmTokens
+            | Self::Vouch
             | Self::Hold { .. }
             | Self::Logs(_) => None,
         }

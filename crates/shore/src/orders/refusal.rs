@@ -3,6 +3,8 @@
 use driftnet_node::LedgerError;
 use driftnet_release::{Hash, SelectionError, TrackName, VerifyError, Version};
 
+use crate::findings::Unproven;
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error(transparent)]
@@ -94,6 +96,10 @@ pub enum Refusal {
          check its radio, and try again"
     )]
     NotRecovered,
+    #[error("{0}, so it may lack releases, rollbacks and orders; {remedy}", remedy = .0.remedy())]
+    Unproven(Unproven),
+    #[error("shore is not known to be behind, so there is nothing to vouch for")]
+    NothingToVouchFor,
     #[error(
         "shore's disk has not saved what came before, so nothing was signed; see to the disk, and try again"
     )]

@@ -72,7 +72,7 @@ impl Shore {
             recovered: self.recovery.has_met_a_boat,
             unix_s: self.clock.unix_s(now),
             restored: self.is_behind(),
-            may_be_old: self.may_be_old(now),
+            may_be_old: self.may_be_old_unasked(now),
             alerts: self.alerts(now),
             rollout: self.state.track(self.track).rollout().cloned(),
             trial,

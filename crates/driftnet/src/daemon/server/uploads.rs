@@ -35,7 +35,10 @@ impl Server {
         let known = control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
         let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
         let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
+        let mut brought = BTreeSet::new();
         while let Some(part) = bundle.next_part()? {
+            let own = part.records.iter().filter(|it| !it.content.is_roots());
+            brought.extend(own.map(|it| it.content.release().map(|it| it.id())));
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
             let mut news = part.records.iter().filter(|it| would_change(&known, it)).peekable();
@@ -60,7 +63,12 @@ impl Server {
             self.ensure_taken(stream, &releases)?;
         }
         bundle.fulfilled().iter().try_for_each(|rollback| self.ensure_not_live(stream, rollback))?;
-        Ok(reply)
+        match (reply, &Vec::from_iter(brought)[..]) {
+            (Reply::Done, &[Some(release)]) if !bundle.is_export() => {
+                self.ask(stream, VerifiedRequest::SecondCopy(release))
+            }
+            (reply, _) => Ok(reply),
+        }
     }
 
     /// Version 0.2.0 let a later release take a withdrawn number, and an earlier rollback does not forbid that release.
