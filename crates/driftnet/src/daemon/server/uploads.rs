@@ -1,6 +1,7 @@
 //! A bundle on its way into the station, a part at a time.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Read},
     os::unix::net::UnixStream,
     time::Instant,
@@ -62,7 +63,10 @@ impl Server {
             Some(known.trust().clone()),
         )?;
         let mut reply = Reply::Done;
+        let mut brought = BTreeSet::new();
         while let Some(part) = bundle.next_part()? {
+            let own = part.records.iter().filter(|it| !it.content.is_roots());
+            brought.extend(own.map(|it| it.content.release().map(|it| it.id())));
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
             let mut news = part.records.iter().filter(|it| would_change(&known, it)).peekable();
@@ -88,7 +92,12 @@ impl Server {
             let line = Listed::RolledBack(rollback.epoch, rollback.version).line(known.of(rollback.track)?);
             self.merge_file_list([line].into())?;
         }
-        Ok(reply)
+        match (reply, &Vec::from_iter(brought)[..]) {
+            (Reply::Done, &[Some(release)]) if !bundle.is_export() => {
+                self.ask(stream, VerifiedRequest::SecondCopy(release))
+            }
+            (reply, _) => Ok(reply),
+        }
     }
 
     pub(super) fn merge_file_list(&self, lines: Lines) -> Result<Lines> {
