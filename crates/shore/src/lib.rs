@@ -46,5 +46,5 @@ pub use self::{
     reports::Heard,
     shore::{Shore, notes_of_restore},
     station::Station,
-    view::{BoatLog, BoatView, Event, FleetView, HoldOrder, HoldView, ShoreView, TrialView},
+    view::{BoatLog, BoatView, Event, FleetView, HeldBack, HoldOrder, HoldView, ShoreView, TrialView},
 };

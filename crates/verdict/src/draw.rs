@@ -76,7 +76,8 @@ pub fn default_hold_back(fleet: usize) -> usize {
 
 /// Draws the next stage of a release that has these `stages` so far.
 ///
-/// The `tour` lists the boats that may be drawn, so that neighbours lie together. No boat may be able to predict `rng`.
+/// The `tour` lists the enrolled boats that are staged or may be drawn, so that neighbours lie together. No boat may be
+/// able to predict `rng`.
 pub fn draw(
     order: &Order,
     stages: &[Stage],
@@ -100,7 +101,7 @@ pub fn draw(
         };
         return Ok(Cohort { boats: None, lots });
     }
-    let count = order.size.saturating_sub(urn.taken.len());
+    let count = order.size.saturating_sub(urn.staged());
     if urn.pool(|_| true).len() < count {
         return Err(TooFewBoats);
     }
@@ -119,9 +120,14 @@ struct Urn<'a> {
 }
 
 impl Urn<'_> {
+    /// How many boats are taken. One that has left the fleet stays in every stage, and fills no place.
+    fn staged(&self) -> usize {
+        self.tour.iter().filter(|boat| self.taken.contains(boat.id.0)).count()
+    }
+
     /// Draws the holdback, and then turns that bring the release to a quarter of the fleet, to half, and to the rest.
     fn last_stage(&mut self, fleet: usize, hold_back: usize) -> Lots {
-        let mut staged = self.taken.len();
+        let mut staged = self.staged();
         let spare = self.pool(|_| true).len().saturating_sub(1);
         let (held, draw) = self.draw(hold_back.min(spare), None, LARGEST_HELD_GROUP);
         let mut draws = Vec::from_iter(draw);

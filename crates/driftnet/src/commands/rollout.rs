@@ -22,7 +22,7 @@ use super::{
     timers,
     wait::wait,
 };
-use crate::{Unfinished, control::Client, warn};
+use crate::{Unfinished, control::Client, status::held_back, warn};
 
 #[derive(Args)]
 pub struct Rollout {
@@ -76,7 +76,7 @@ impl PlanArgs {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Action {
-    /// Sign no more stages. Shore still rolls a sick version back
+    /// Sign no more stages of this version until `resume`. Shore still rolls a sick version back
     Pause,
     Resume,
     /// Sign the next stage now, whatever the verdict. If the last stage is stuck, complete the rollout
@@ -151,9 +151,15 @@ impl Rollout {
         };
         let fleet = shore.order(order)?;
         let is_accepted = matches!(self.action, Some(Action::Promote)) && fleet.rollout.is_none();
-        let outcome = if is_accepted { "is complete" } else { outcome };
+        let (outcome, held) = match is_accepted {
+            true => ("is complete", held_back::now(&fleet, version)),
+            false => (outcome, String::new()),
+        };
         let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));
-        Ok((fleet, format!("The rollout of version {version} {outcome}.{}", taken_in.unwrap_or_default())))
+        Ok((
+            fleet,
+            format!("The rollout of version {version} {outcome}.{}{held}", taken_in.unwrap_or_default()),
+        ))
     }
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
@@ -176,8 +182,16 @@ impl Rollout {
         if let Some(no_route) = no_route {
             warn(format_args!("Warning: {no_route}."));
         }
+        let is_paused = fleet.rollout_of(version).is_some_and(|it| it.paused);
+        if is_paused {
+            warn(format_args!(
+                "Warning: version {version} stays paused until `driftnet rollout {version} resume{}`.",
+                fleet.track.flag()
+            ));
+        }
+        let state = if is_paused { "has this plan, and is still paused" } else { "has begun" };
         let text = format!(
-            "The rollout of version {version} has begun.{} `driftnet status --watch{}` shows how it goes.",
+            "The rollout of version {version} {state}.{} `driftnet status --watch{}` shows how it goes.",
             about_the_last_stage(&fleet, version, &plan),
             fleet.track.flag()
         );

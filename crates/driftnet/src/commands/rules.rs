@@ -95,14 +95,9 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Err
 impl Rules {
     pub fn parse(self, labels: SelectionArgs, version: Version, shore: &Client) -> Result<(Watch, Picks)> {
         // To the caller this question is a part of the order, so silence has the same exit code for both.
-        let ledgers = shore
-            .on_track(TrackName::DEFAULT)
-            .ledgers()
+        let before = in_force(version, shore)
             .map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })?;
-        // Shore itself refuses an order on a track that it does not know.
-        let mut staged = ledgers.of(shore.track()).into_iter().flat_map(|ledger| ledger.staged());
-        let newest = staged.find(|(release, _)| release.version == version);
-        let watch = self.applied_to(newest.map(|(_, stage)| Watch::of(&stage.plan)).unwrap_or_default())?;
+        let watch = self.applied_to(before.unwrap_or_default())?;
         Ok((watch, Picks { pin: self.pin, exclude: self.exclude, labels: labels.into() }))
     }
 
@@ -133,6 +128,16 @@ impl Rules {
         let drop = drop.map(Score::new).or(before.drop);
         Ok(Watch { soak_s, drop, metrics, step_back: self.step_back.unwrap_or(before.step_back) })
     }
+}
+
+/// The rules that were last ordered for a version. Its rollout has them, since that takes over those of a `stage` order.
+fn in_force(version: Version, shore: &Client) -> Result<Option<Watch>> {
+    let ledgers = shore.on_track(TrackName::DEFAULT).ledgers()?;
+    // Shore itself refuses an order on a track that it does not know.
+    let Ok(ledger) = ledgers.of(shore.track()) else { return Ok(None) };
+    let rollout = shore.status()?.fleet.and_then(|fleet| fleet.rollout).filter(|it| it.version == version);
+    let newest = ledger.staged().find(|(release, _)| release.version == version);
+    Ok(rollout.map(|it| it.plan.watch).or(newest.map(|(_, stage)| Watch::of(&stage.plan))))
 }
 
 /// Whether boats have reported, and none of them with a score.

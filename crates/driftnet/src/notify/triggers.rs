@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification, id_of, timers};
 use crate::status::{
+    held_back,
     unreverted::{self, Unreverted},
     verdict::Logged,
     words,
@@ -287,7 +288,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,
     };
-    let mut text = words::action(&entry.action);
+    let mut text = held_back::with_action(entry);
     if !matches!(entry.action, AuditAction::Alerted(_)) {
         let label =
             words::label(releases, entry.version).map(|label| format!(" ({label})")).unwrap_or_default();
@@ -317,6 +318,7 @@ mod tests {
             version: Version(2),
             action,
             scores: Default::default(),
+            held_back: None,
             who: Default::default(),
             basis: Default::default(),
         };
@@ -369,6 +371,17 @@ mod tests {
 
     fn kinds(found: Vec<Notification>) -> Vec<Kind> {
         found.iter().map(|notification| notification.kind).collect()
+    }
+
+    #[test]
+    fn a_complete_rollout_says_who_is_held_back_and_until_when() {
+        let mut fleet = fleet(vec![AuditAction::Ended(Ending::Complete)], &[]);
+        let held = driftnet_shore::HeldBack { count: 3, boats: vec!["auk".into()], until_unix_s: 86_400 };
+        fleet.audit[0].held_back = Some(held.into());
+        assert_eq!(
+            Triggers::since(0).look(&fleet, &[], Instant::now(), 200)[0].text,
+            "Version 2: rollout complete. Held back as a comparison until 1970-01-02T00:00:00Z: auk and 2 more"
+        );
     }
 
     #[test]

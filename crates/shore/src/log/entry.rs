@@ -10,7 +10,8 @@ use super::{Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
-    orders::{Plan, Role, Rollout, TokenHash},
+    orders::{Plan, Role, Rollout, TokenHash, Watch},
+    view::HeldBack,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub struct Entry {
     /// With a rollback: the scores that led up to it.
     #[serde(default)]
     pub scores: Vec<Sample>,
+    /// With a complete rollout: the boats that it has held back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_back: Option<Box<HeldBack>>,
     #[serde(skip)]
     pub basis: Basis,
 }
@@ -53,6 +57,12 @@ pub struct Basis {
     /// With a restore: the tokens that were made before it await the operator's word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) suspends_tokens: bool,
+    /// With the beginning of a rollout: a pause of its version goes on. A beginning that 0.2.0 wrote ends the pause.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) keeps_pause: bool,
+    /// With a stage that the operator ordered: its rules, which the version's rollout takes over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) rules: Option<Watch>,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
@@ -204,6 +214,7 @@ pub enum Ending {
 impl Entry {
     /// The entry has no position until a log gives it one.
     pub fn new(unix_s: u64, version: Version, action: AuditAction) -> Self {
+        let basis = Basis { keeps_pause: matches!(action, AuditAction::Began(_)), ..Basis::default() };
         Self {
             serial: 0,
             unix_s,
@@ -212,7 +223,8 @@ impl Entry {
             action,
             who: None,
             scores: Vec::new(),
-            basis: Basis::default(),
+            held_back: None,
+            basis,
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::Ledger;
 use driftnet_release::{
-    BoatId, Roster, Score, Selection, Stage, Version,
+    BitSet, BoatId, Roster, Score, Selection, Stage, Version,
     verdict::{self, Clock, MOST_METRICS, Metric, Style, Widening, cohort_size, default_hold_back},
 };
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,8 @@ pub(crate) struct Step {
     pub staging: Staging,
     pub style: Style,
     pub hold_back_s: u32,
+    /// If set, the stage is for none but these boats, whoever else has gained its labels.
+    pub within: Option<BitSet>,
 }
 
 impl Default for Plan {
@@ -153,6 +155,13 @@ impl Picks {
         Ok([pinned, excluded])
     }
 
+    /// These picks, and the exclusions of a rollout, which no stage may have been signed with yet.
+    pub(crate) fn beside(&self, rollout: Option<&Rollout>, roster: &Roster) -> Self {
+        let planned = rollout.into_iter().flat_map(|it| it.plan.picks.without_revoked(roster).exclude);
+        let exclude = planned.filter(|name| !self.pin.contains(name)).chain(self.exclude.clone()).collect();
+        Self { exclude, ..self.clone() }
+    }
+
     /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked
     /// or relabelled.
     fn without_revoked(&self, roster: &Roster) -> Self {
@@ -172,7 +181,14 @@ impl HoldBack {
 impl Step {
     /// A stage that takes effect at once, with no turns and no holdback.
     pub fn by_hand(staging: Staging) -> Self {
-        Self { staging, style: Style::ByHand, hold_back_s: 0 }
+        Self { staging, style: Style::ByHand, hold_back_s: 0, within: None }
+    }
+
+    /// The stage that adds the boats which this one held back, and no others.
+    pub fn ending_holdback(stage: &Stage) -> Self {
+        let (watch, picks) = (Watch::of(&stage.plan), Picks::default());
+        let within = stage.audience.as_ref().map(|audience| audience.boats.clone());
+        Self { within, ..Self::by_hand(Staging { version: stage.version, percent: 100.0, watch, picks }) }
     }
 }
 
@@ -193,19 +209,15 @@ impl Rollout {
         let held = self.plan.hold_back.filter(|_| percent == 100.0);
         let style = Style::Rollout { hold_back: held.map_or(0, |held| held.boats(roster.boats.len())) };
         Some(Step {
-            staging: self.staging(percent, roster),
             style,
             hold_back_s: held.map_or(0, |it| it.for_s),
+            ..Step::by_hand(self.staging(percent, roster))
         })
     }
 
-    /// A stage with the few more boats that the verdict has asked for.
-    pub(crate) fn extra_step(&self, widening: &Widening, roster: &Roster) -> Step {
-        // The share is rounded down, to the fewest decimals that still round up to that many boats.
-        let fleet = roster.boats.len();
-        let steps = if fleet <= 10_000 { 100 } else { 1000 };
-        let percent = (widening.size * 100 * steps / fleet) as f64 / steps as f64;
-        Step { staging: self.staging(percent, roster), style: Style::Again(widening.clone()), hold_back_s: 0 }
+    /// The `last` stage again, with the few more boats that the verdict has asked for.
+    pub(crate) fn extra_step(&self, widening: &Widening, last: &Stage, roster: &Roster) -> Step {
+        Step { style: Style::Again(widening.clone()), ..Step::by_hand(self.staging(last.percent, roster)) }
     }
 
     fn staging(&self, percent: f64, roster: &Roster) -> Staging {
@@ -229,6 +241,7 @@ impl Plan {
         if held.is_some_and(|percent| !(percent > 0.0 && percent <= MOST_HELD_PERCENT)) {
             return Err(Refusal::BadHoldBack { most: MOST_HELD_PERCENT });
         }
+        Wishes::check_exclusions(&self.picks, roster, ledger.stages(release))?;
         let wishes = Wishes::of(&self.picks, roster, ledger.stages(release))?;
         self.stages.iter().try_for_each(|&percent| check_percent(percent))?;
         let mut to_come = self.stages.iter().filter(|&&percent| percent > ledger.staged_percent(release));

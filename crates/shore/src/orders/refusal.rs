@@ -51,6 +51,11 @@ pub enum Refusal {
     LeftOut(String),
     #[error("no stage of version {version} includes {name}, so it has not tried it")]
     NotStaged { version: Version, name: String },
+    #[error(
+        "a stage of version {version} already includes {name}, and cannot be taken back; `driftnet hold` keeps a boat \
+         from switching, and a rollback takes the version off every boat"
+    )]
+    StagedAlready { version: Version, name: String },
     #[error("a hold from shore lasts 30 days at most; order a shorter one, and renew it")]
     LongHold,
     #[error(

@@ -1,4 +1,6 @@
 //! The boats that a stage must include or leave out, and whether the stage has room for that.
+//!
+//! Every count is of the boats that are enrolled now. The share that an earlier stage was signed with was of another fleet.
 
 use driftnet_release::{BitSet, BoatId, Roster, Stage, verdict::cohort_size};
 
@@ -26,6 +28,27 @@ impl Wishes {
             staged: boats().filter(|&boat| is_staged(boat)).map(|boat| boat.0).collect(),
             pinned: pinned.into_iter().collect(),
         })
+    }
+
+    /// Refuses a new order that excludes a canary, since no stage can be taken back.
+    pub fn check_exclusions(picks: &Picks, roster: &Roster, earlier: &[Stage]) -> Result<(), Refusal> {
+        let [_, excluded] = picks.resolve(roster)?;
+        for boat in roster.boats.iter().filter(|boat| excluded.contains(&boat.id)) {
+            if let Some(stage) = earlier.iter().find(|it| it.percent < 100.0 && it.includes(boat.id)) {
+                return Err(Refusal::StagedAlready { version: stage.version, name: boat.name.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    /// How many boats the earlier stages include.
+    pub fn staged(&self) -> usize {
+        self.staged.len()
+    }
+
+    /// The size that extra draws can bring a stage to. They never make it the last.
+    pub fn most_canaries(&self, roster: &Roster) -> usize {
+        roster.boats.len().saturating_sub(self.excluded.len().max(1))
     }
 
     pub fn check_room(&self, roster: &Roster, percent: f64) -> Result<(), Refusal> {

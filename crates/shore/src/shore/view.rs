@@ -66,6 +66,7 @@ impl Shore {
             excluded: stage.excluded.iter().map(BoatId).collect(),
             held_back: stage.plan.lots.held.iter().map(BoatId).collect(),
             held_for_s: self.hold_back_left_s(stage),
+            paused: self.state.track(self.track).steering.is_paused(stage.version),
         });
         FleetView {
             track: self.track,

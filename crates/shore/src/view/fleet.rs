@@ -66,6 +66,15 @@ impl FleetView {
         self.trial.as_ref().filter(|trial| trial.version == version)
     }
 
+    /// The enrolled boats that the version on trial holds back, if that is this version and there are any.
+    pub fn held_back(&self, version: Version) -> Option<HeldBack> {
+        let trial = self.trial_of(version)?;
+        let held = || self.boats.iter().filter(|boat| trial.held_back.binary_search(&boat.id).is_ok());
+        let boats = held().take(100).map(|boat| boat.name.clone()).collect();
+        let until_unix_s = self.unix_s.saturating_add(trial.held_for_s?.into());
+        Some(HeldBack { count: held().count(), boats, until_unix_s }).filter(|it| it.count > 0)
+    }
+
     /// The rollout under way, if it is of this version.
     pub fn rollout_of(&self, version: Version) -> Option<&Rollout> {
         self.rollout.as_ref().filter(|rollout| rollout.version == version)
@@ -94,6 +103,19 @@ pub struct TrialView {
     pub held_back: Vec<BoatId>,
     /// How much longer they stay. At zero they wait for the version to be found healthy.
     pub held_for_s: Option<u32>,
+    /// Whether the version is paused, which it can be after its rollout. Its held-back boats then wait for `resume` too.
+    #[serde(default)]
+    pub paused: bool,
+}
+
+/// The boats that a complete rollout has left on their old version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    pub count: usize,
+    /// The names of the first hundred.
+    pub boats: Vec<String>,
+    /// When they switch, if the version is then found healthy.
+    pub until_unix_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -164,7 +164,11 @@ pub struct Nothing {}
 pub async fn obey(holder: &Holder, order: Order) -> Answer {
     let (version, is_rollback) = (order.version(), matches!(order, Order::Abort(_)));
     let obeyed = holder.ask(lane(&order), move |shore| {
-        or_not_found(shore, version, shore.order(order))?;
+        let is_beginning = matches!(order, Order::Begin(..));
+        let fleet = or_not_found(shore, version, shore.order(order))?;
+        if is_beginning && fleet.rollout.is_some_and(|it| it.paused) {
+            return Ok(Obeyed { warning: Some("Warning: the version stays paused until it is resumed.") });
+        }
         Ok(Obeyed { warning: (is_rollback && !shore.is_soon_in_step()).then_some(NOT_SHARED) })
     });
     obeyed.await

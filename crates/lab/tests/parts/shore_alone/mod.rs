@@ -408,10 +408,8 @@ impl ShoreAlone {
 
     pub fn receive(&mut self, message: Message) {
         let (now, body) = (self.time(), Body::Messages(vec![message]));
-        self.node.handle_frame(
-            now,
-            &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body, is_floor: false },
-        );
+        let generation = self.node.keyring().generation();
+        self.node.handle_frame(now, &Frame { sender: BoatId(1), generation, body, is_floor: false });
         self.carry_out();
     }
 

@@ -1,11 +1,16 @@
-//! The rollout under way, and whether it is paused.
+//! The rollout under way, and the versions that are paused.
+//!
+//! A pause belongs to a version, and lasts until it is resumed or rolled back. It outlasts the rollout, since shore would
+//! otherwise go on with that version by itself: when the rollout is begun again, or when its holdback is over.
+
+use std::collections::BTreeSet;
 
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     findings::Alert,
-    log::{AuditAction, Entry, Position},
+    log::{AuditAction, Ending, Entry, Position},
     orders::Rollout,
 };
 
@@ -13,6 +18,9 @@ use crate::{
 #[serde(default)]
 pub(crate) struct Steering {
     pub(super) rollout: Option<Rollout>,
+    /// The paused versions, but for that of the rollout under way.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    also_paused: BTreeSet<Version>,
     /// The position of the entry that began the last rollout, which may have ended since.
     began: Position,
     switch: Switch,
@@ -36,12 +44,29 @@ impl Steering {
         let (at, version) = (entry.position(), entry.version);
         match &entry.action {
             AuditAction::Began(plan) => {
-                let rollout = Some(Rollout { version, plan: plan.clone(), paused: false });
-                let switch = Switch { at, version: Some(version), paused: false };
-                *self = Self { rollout, began: at, switch, ..Self::default() };
+                let paused = entry.basis.keeps_pause && self.is_paused(version);
+                let is_stuck = paused && self.stuck() == Some(version);
+                self.end_rollout();
+                self.also_paused.remove(&version);
+                self.rollout = Some(Rollout { version, plan: plan.clone(), paused });
+                self.switch = Switch { at, version: Some(version), paused };
+                (self.began, self.is_stuck, self.next_amendment) = (at, is_stuck, None);
             }
-            AuditAction::Paused => self.flip(Switch { at, version: Some(version), paused: true }),
-            AuditAction::Resumed => self.flip(Switch { at, version: Some(version), paused: false }),
+            AuditAction::Staged { .. } => {
+                if let Some(rollout) = self.rollout.as_mut().filter(|it| it.version == version)
+                    && let Some(rules) = &entry.basis.rules
+                {
+                    rollout.plan.watch.clone_from(rules);
+                }
+            }
+            AuditAction::Paused => {
+                self.also_paused.extend(self.rollout_of(version).is_none().then_some(version));
+                self.flip(Switch { at, version: Some(version), paused: true });
+            }
+            AuditAction::Resumed => {
+                self.also_paused.remove(&version);
+                self.flip(Switch { at, version: Some(version), paused: false });
+            }
             AuditAction::Restored => self.flip(Switch { at, version: None, paused: true }),
             // Shore cannot tell what the operator last wanted, and waiting is the safe guess.
             AuditAction::Rejoined | AuditAction::Unreadable { .. } => {
@@ -49,10 +74,26 @@ impl Steering {
                 self.flip(Switch { at, version: None, paused: true });
             }
             AuditAction::CannotSign(_) | AuditAction::Alerted(Alert::Stuck(_)) => self.is_stuck = true,
-            AuditAction::Ended(_) => _ = self.rollout.take_if(|it| it.version == version),
+            // After a rotation, the number can go to another release.
+            AuditAction::Ended(Ending::RolledBack) => {
+                self.rollout.take_if(|it| it.version == version);
+                self.also_paused.remove(&version);
+            }
+            AuditAction::RolledBack { .. } | AuditAction::Withdrawn { .. } => {
+                _ = self.also_paused.remove(&version)
+            }
+            AuditAction::Ended(_) if self.rollout_of(version).is_some() => self.end_rollout(),
             AuditAction::Amended { number, .. } => _ = self.next_amendment.get_or_insert(*number),
             _ => {}
         }
+    }
+
+    pub fn is_paused(&self, version: Version) -> bool {
+        self.rollout_of(version).map_or(self.also_paused.contains(&version), |it| it.paused)
+    }
+
+    pub fn rollout_of(&self, version: Version) -> Option<&Rollout> {
+        self.rollout.as_ref().filter(|it| it.version == version)
     }
 
     /// The position of the entry that last began, paused or resumed the rollout.
@@ -71,10 +112,16 @@ impl Steering {
         let rank = |it: &Self| (it.began, it.rollout.is_none(), it.switch.at);
         let (later, earlier) = if rank(self) > rank(snapshot) { (self, snapshot) } else { (snapshot, self) };
         let mut merged = later.clone();
-        if earlier.switch.at > later.switch.at {
+        // Only one of the two may have known of the pause that a beginning kept.
+        if (earlier.switch.at, earlier.switch.paused) > (later.switch.at, later.switch.paused) {
             merged.flip(earlier.switch);
         }
+        merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
         merged
+    }
+
+    fn end_rollout(&mut self) {
+        self.also_paused.extend(self.rollout.take().filter(|it| it.paused).map(|it| it.version));
     }
 
     fn flip(&mut self, switch: Switch) {

@@ -4,12 +4,14 @@
 //! the rest along a tour of the mesh, on which neighbours lie together. Each release has its own tour, so the same boats
 //! are not always the canaries. A boat chooses its place on the tour by the neighbour that it names, so the lots come
 //! from a secret: no boat can know which places will be drawn.
+//!
+//! Stages are compared by their boats. A stage's percent never falls, though, since every station ranks stages by it.
 
 use std::collections::BTreeMap;
 
 use driftnet_base::{Rng, UNREACHABLE};
 use driftnet_release::{
-    Audience, BoatId, Hash, Record, Stage, Verified,
+    Audience, BoatId, Hash, Record, Roster, Stage, Verified, Version,
     verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoats, cohort_size, draw},
 };
 
@@ -17,7 +19,7 @@ use super::case;
 use crate::{
     keys::Draft,
     log::AuditAction,
-    orders::{Refusal, Step, Wishes, check_percent, stageable},
+    orders::{Picks, Refusal, Step, Wishes, check_percent, stageable},
     reports::Heard,
     shore::Shore,
     view::Event,
@@ -43,23 +45,30 @@ impl Shore {
             (self.node.ledger_of(self.track), step.staging.version, step.staging.percent);
         let release = stageable(ledger, version)?;
         check_percent(percent)?;
-        if percent < ledger.staged_percent(release) {
-            return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
-        }
         let secret = match self.credentials.outside_key(ledger) {
             // Every shore has the same station key, so they all make the same tour.
             Some(_) => self.node.station_key().lottery(&release.id().0.0),
             None => self.credentials.key(ledger)?.lottery(&release.id().0.0),
         };
-        let (selection, roster) = self.audience(version, &step.staging.picks)?;
-        let earlier = ledger.stages(release);
-        let wishes = Wishes::of(&step.staging.picks, &roster, earlier)?;
-        wishes.check_room(&roster, percent)?;
+        let (selection, mut roster) = self.audience(version, &step.staging.picks)?;
+        roster.boats.retain(|boat| step.within.as_ref().is_none_or(|it| it.contains(boat.id.0)));
+        let (earlier, widest) = (ledger.stages(release), ledger.staged_percent(release));
+        if step.style == Style::ByHand && percent < 100.0 {
+            Wishes::check_exclusions(&step.staging.picks, &roster, earlier)?;
+        }
+        let wishes = self.wishes(version, &step.staging.picks, &roster)?;
 
         let fleet = roster.boats.len();
-        let size = match &step.style {
-            Style::Again(widening) => widening.size,
-            _ => cohort_size(fleet, percent),
+        let (size, percent) = if let Style::Again(widening) = &step.style {
+            let size = widening.size.min(wishes.most_canaries(&roster));
+            (size, share(fleet, size).max(widest))
+        } else {
+            let size = cohort_size(fleet, percent);
+            if percent < widest && (size <= wishes.staged() || widest == 100.0) {
+                return Err(Refusal::Narrower { version, percent: widest });
+            }
+            wishes.check_room(&roster, percent)?;
+            (size, percent.max(widest))
         };
         let may_be_drawn = |boat: &BoatId| percent == 100.0 || !wishes.excluded.contains(boat.0);
         let tour = self.tour(roster.boats.iter().map(|member| member.id).filter(may_be_drawn), secret);
@@ -85,6 +94,22 @@ impl Shore {
             hold_back_s: step.hold_back_s,
             retry: 0,
         })
+    }
+
+    fn wishes(&self, version: Version, picks: &Picks, roster: &Roster) -> Result<Wishes, Refusal> {
+        let ledger = self.node.ledger_of(self.track);
+        let rollout = self.state.track(self.track).steering.rollout_of(version);
+        Wishes::of(&picks.beside(rollout, roster), roster, ledger.stages(stageable(ledger, version)?))
+    }
+
+    /// How many boats a version's stage of this share will have, unless none is left for an extra draw before it. The
+    /// verdict knows only the `judged` boats, and not those that have gained the labels since the last stage.
+    pub(super) fn next_size(&self, version: Version, percent: f64, judged: usize) -> Option<usize> {
+        let (_, roster) = self.audience(version, &Picks::default()).ok()?;
+        let wishes = self.wishes(version, &Picks::default(), &roster).ok()?;
+        // The verdict sees for itself when all but one of its boats are staged.
+        let has_room = wishes.staged() < wishes.most_canaries(&roster) || wishes.staged() + 1 >= judged;
+        has_room.then(|| cohort_size(roster.boats.len().min(judged), percent))
     }
 
     /// Tells the station's log whom a new stage includes, and the audit log if that ends an exclusion.
@@ -131,6 +156,12 @@ impl Shore {
         lots.reverse();
         lots
     }
+}
+
+/// The percent that `size` boats are, rounded down to the fewest decimals that still round up to so many.
+fn share(fleet: usize, size: usize) -> f64 {
+    let steps = if fleet <= 10_000 { 100 } else { 1000 };
+    (size * 100 * steps / fleet.max(1)) as f64 / steps as f64
 }
 
 fn lot(secret: [u8; 32], subject: &[u8]) -> u64 {

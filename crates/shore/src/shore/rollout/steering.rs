@@ -2,13 +2,14 @@
 //!
 //! - Only a healthy version goes on to the plan's next stage. One in doubt gets the few more boats that the verdict asks for.
 //! - Boats that were held back get the version once their time is up, or a newer rollout begins, if it is still healthy.
+//! - Shore takes no step with a paused version, and does not call its rollout complete.
 
 use driftnet_node::Ticket;
 use driftnet_release::{Stage, Version, verdict};
 
 use crate::{
     log::{AuditAction, Author, Ending},
-    orders::{Picks, Refusal, Rollout, Staging, Step, Watch, has_twin},
+    orders::{Refusal, Rollout, Step, has_twin},
     shore::Shore,
     timers::{EXTRA_DRAW_DELAY, STAGE_RETRY_INTERVAL},
 };
@@ -50,11 +51,14 @@ impl Shore {
         if let Some(ending) = self.cut_short(rollout.version) {
             return Some(Move::End(ending));
         }
+        if rollout.paused {
+            return None;
+        }
         let ledger = self.node.ledger_of(self.track);
         let step_after = |percent| rollout.step_after(percent, &self.audience_of(rollout));
         let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
         else {
-            return if rollout.paused { None } else { step_after(0.0).map(Move::Sign) };
+            return step_after(0.0).map(Move::Sign);
         };
         let trial = self.judging.trial(stage).filter(|trial| trial.verdict().is_some())?;
         match &trial.answer.verdict {
@@ -68,7 +72,7 @@ impl Shore {
             verdict::Verdict::TossAgain(widening)
                 if trial.wants_more_since.is_some_and(|since| self.now - since >= EXTRA_DRAW_DELAY) =>
             {
-                Some(Move::Sign(rollout.extra_step(widening, &self.audience_of(rollout))))
+                Some(Move::Sign(rollout.extra_step(widening, stage, &self.audience_of(rollout))))
             }
             _ => None,
         }
@@ -94,16 +98,11 @@ impl Shore {
     fn end_of_holdback(&self) -> Option<Step> {
         let is_due = |stage: &&Stage| {
             self.holdback_is_over(stage)
+                && !self.state.track(self.track).steering.is_paused(stage.version)
                 && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
         };
         let stage = self.node.ledger_of(self.track).staged().map(|(_, stage)| stage).find(is_due)?;
-        let watch = Watch::of(&stage.plan);
-        Some(Step::by_hand(Staging {
-            version: stage.version,
-            percent: 100.0,
-            watch,
-            picks: Picks::default(),
-        }))
+        Some(Step::ending_holdback(stage))
     }
 
     /// How much longer a release's newest stage holds boats back. `None` if it holds none.
