@@ -285,7 +285,9 @@ impl<'a> Judge<'a, '_> {
 
     /// A few more boats, unless the stage has grown enough, or shore hears too little for them to be of use.
     fn widening(&self, among: BitSet) -> Option<Widening> {
-        let size = |index: usize| self.scene.stages[index].boats.map(BitSet::len);
+        let enrolled =
+            |boats: &BitSet| self.scene.case.boats.iter().filter(|it| boats.contains(it.id.0)).count();
+        let size = |index: usize| self.scene.stages[index].boats.map(enrolled);
         let planned = size(self.scene.planned)?;
         let staged = size(self.scene.stages.len() - 1)?;
         // A stage with several fallen boats will not pass, so only its own growth can give the tosses that a recall takes.

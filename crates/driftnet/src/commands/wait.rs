@@ -19,13 +19,12 @@ use utoipa::ToSchema;
 use super::{
     Format,
     restored::Behind,
-    rules::names,
     terminal::{live_line, shown},
     timers,
 };
 use crate::{
     control::{Client, Denied, Refused},
-    status::{Recall, StationStatus, words},
+    status::{Recall, StationStatus, held_back, words},
     warn,
 };
 
@@ -112,8 +111,12 @@ pub fn wait(
 
 /// The entry that began the version's rollout, if that is under way.
 fn beginning(fleet: &FleetView, version: Version) -> Option<Entry> {
-    let began = AuditAction::Began(fleet.rollout_of(version)?.plan.clone());
-    fleet.audit.iter().rfind(|entry| entry.version == version && entry.action == began).cloned()
+    fleet.rollout_of(version)?;
+    fleet
+        .audit
+        .iter()
+        .rfind(|it| it.version == version && matches!(it.action, AuditAction::Began(_)))
+        .cloned()
 }
 
 /// Whether the rollout that `began` was begun again with another plan before it ended. The same plan is the same rollout.
@@ -165,7 +168,7 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
             format!(
                 "The rollout of version {version} is complete: {}.{}",
                 counts(fleet, version),
-                held_back(fleet, version)
+                held_back::now(fleet, version)
             ),
         ),
         Some(AuditAction::Began(_)) => {
@@ -203,13 +206,6 @@ fn standing(fleet: &FleetView, version: Version) -> String {
         format!("At {}%: {verdict}", trial.percent)
     });
     stage + paused
-}
-
-fn held_back(fleet: &FleetView, version: Version) -> String {
-    match fleet.trial_of(version).filter(|trial| !trial.held_back.is_empty()) {
-        Some(trial) => format!(" Held back for now, as a comparison: {}.", names(fleet, &trial.held_back)),
-        None => String::new(),
-    }
 }
 
 fn counts(fleet: &FleetView, version: Version) -> String {

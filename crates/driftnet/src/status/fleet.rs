@@ -15,7 +15,7 @@ use super::{
 };
 
 /// The end of the year 9999. A clock that was set later than that cannot be printed.
-const LAST_DATE_S: u64 = 253_402_300_799;
+pub(super) const LAST_DATE_S: u64 = 253_402_300_799;
 
 /// The summary gives the trouble of this many boats.
 const TROUBLES_SHOWN: usize = 10;

@@ -63,13 +63,10 @@ pub fn is_fallback(facts: &Facts, version: Version) -> bool {
 pub fn progress(fleet: &FleetView) -> Option<String> {
     let Some(Rollout { version, plan, paused, .. }) = &fleet.rollout else {
         let trial = fleet.trial.as_ref().filter(|trial| is_complete(fleet, trial.version))?;
-        let held = match trial.held_back.len() {
-            0 => String::new(),
-            boats => format!(", with {} held back as a comparison", words::boats(boats)),
-        };
+        let held = super::held_back::now(fleet, trial.version);
         let labels = fleet.labels_of(trial.version).map(|labels| format!(" ({labels})")).unwrap_or_default();
         return Some(format!(
-            "The rollout of version {} is complete, at {}%{labels}{held}.",
+            "The rollout of version {} is complete, at {}%{labels}.{held}",
             trial.version, trial.percent
         ));
     };

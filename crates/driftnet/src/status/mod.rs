@@ -6,6 +6,7 @@ pub mod diagnosis;
 mod fleet;
 mod headline;
 mod health;
+pub mod held_back;
 mod instructions;
 mod offers;
 mod overview;

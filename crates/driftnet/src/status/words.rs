@@ -26,7 +26,7 @@ pub fn on_track(track: TrackName, text: &str) -> String {
 }
 
 pub fn entry(entry: &Entry) -> String {
-    signed(&action(&entry.action), entry)
+    signed(&super::held_back::with_action(entry), entry)
 }
 
 /// The text, followed by the name of whoever ordered the entry.

@@ -71,7 +71,7 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &
 impl Line {
     /// Only shore's own words are split into sentences. The operator's name is added afterwards.
     fn new(entry: &Entry, releases: &[ReleaseStatus]) -> Self {
-        let action = words::action(&entry.action);
+        let action = crate::status::held_back::with_action(entry);
         let (first, detail) =
             action.split_once(". ").map_or((&*action, None), |(first, rest)| (first, Some(rest)));
         Self {

@@ -12,6 +12,8 @@ mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;
 mod a_rollout_keeps_to_its_plan;
+mod a_stage_is_a_set_of_boats;
+mod a_version_keeps_its_pause_and_its_rules;
 mod a_version_that_keeps_health_from_starting;
 mod an_all_clear_needs_the_boats_own_word;
 mod checker_catches_broken_promises;

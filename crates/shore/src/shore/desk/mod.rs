@@ -193,6 +193,9 @@ impl Shore {
             Order::Pause(version) => {
                 self.audit(under_way(version)?.version, AuditAction::Paused, Some(ticket))
             }
+            Order::Resume(version) if self.state.track(self.track).steering.is_paused(version) => {
+                self.audit(version, AuditAction::Resumed, Some(ticket))
+            }
             Order::Resume(version) => {
                 self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
             }

@@ -75,6 +75,10 @@ impl Queue {
         self.0.is_empty()
     }
 
+    pub fn is_order_to_stage(&self, ticket: Ticket) -> bool {
+        self.0.iter().any(|it| it.ticket == ticket && matches!(it.order, Some(Order::Stage(_))))
+    }
+
     pub fn remove(&mut self, ticket: Ticket) {
         self.0.retain(|it| it.ticket != ticket);
     }

@@ -8,7 +8,8 @@ use driftnet_release::{BitSet, Content, Record, Verified, Version};
 use driftnet_store::{Job, JobError, Noted};
 
 use crate::{
-    log::{AuditAction, Author, Entry, OrderLog, Proposal, Revision},
+    log::{AuditAction, Author, Ending, Entry, OrderLog, Proposal, Revision},
+    orders::Watch,
     shore::Shore,
     timers::{MIN_AUDIT_INTERVAL, UNSAVED_AUDIT_INTERVAL},
     view::Event,
@@ -146,7 +147,14 @@ impl Shore {
 
     fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
         let who = ticket.and_then(|ticket| Some(self.desk.callers.get(&ticket)?.name.clone()));
-        Entry { who, track: self.track, ..Entry::new(self.clock.unix_s(self.now), version, action) }
+        let is_complete = action == AuditAction::Ended(Ending::Complete);
+        let held_back = is_complete.then(|| self.view(self.now).held_back(version)).flatten().map(Box::new);
+        Entry {
+            who,
+            held_back,
+            track: self.track,
+            ..Entry::new(self.clock.unix_s(self.now), version, action)
+        }
     }
 
     pub(crate) fn entry_for(&mut self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
@@ -172,6 +180,11 @@ impl Shore {
         let mut entry = self.entry(version, action, ticket);
         if let AuditAction::RolledBack { .. } = entry.action {
             entry.scores = self.judging.scores.of(version);
+        }
+        if let Content::Stage(stage) = &record.content
+            && ticket.is_some_and(|it| self.desk.queue.is_order_to_stage(it))
+        {
+            entry.basis.rules = Some(Watch::of(&stage.plan));
         }
         entry.basis.introduced = self.files_to_note(&record.content);
         entry.basis.runners = self.runners_to_note(&record.content);

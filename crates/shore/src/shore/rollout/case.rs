@@ -2,7 +2,7 @@
 
 use driftnet_release::{
     BoatId, Release, Report, Roster, Score, Stage,
-    verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, Shortfall, cohort_size},
+    verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, Shortfall},
 };
 
 use crate::{
@@ -65,7 +65,7 @@ impl Shore {
             newer_rolled_back: &newer_rolled_back,
             still_fetching: &self.still_fetching(release, roster),
             boats: &boats,
-            next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
+            next_size: prospect.next_percent.and_then(|it| self.next_size(release.version, it, boats.len())),
             has_passed: prospect.has_passed && !is_awaited && self.hears_most_of(&stages, &boats),
             shortfalls: self.shortfalls(release),
         });
