@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification, chat, id_of, timers};
 use crate::status::{
+    held_back,
     unreverted::{self, Unreverted},
     verdict::Logged,
     words,
@@ -289,7 +290,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,
     };
-    let mut text = told_of(&entry.action);
+    let mut text = told_of(entry);
     if !matches!(entry.action, AuditAction::Alerted(_)) {
         let label =
             words::label(releases, entry.version).map(|label| format!(" ({label})")).unwrap_or_default();
@@ -297,18 +298,18 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
     }
     let rollback = fleet.history.rollbacks.iter().find(|it| it.entry.version == entry.version);
     if let Some(judged) = rollback.and_then(|it| it.verdict.as_ref()).filter(|_| kind == Kind::Recalled) {
-        text = format!("{text}. The last verdict, {}", told_of(&judged.action));
+        text = format!("{text}. The last verdict, {}", told_of(judged));
     }
     Some(Notification::on_track(fleet.track, kind, entry.unix_s, &text))
 }
 
 /// A verdict's cause quotes a boat, which may be captured. Its markup is disarmed in every form of a notification.
-fn told_of(action: &AuditAction) -> String {
-    let mut action = action.clone();
-    if let AuditAction::Judged { finding, .. } = &mut action {
+fn told_of(entry: &Entry) -> String {
+    let mut entry = entry.clone();
+    if let AuditAction::Judged { finding, .. } = &mut entry.action {
         finding.cause = finding.cause.as_deref().map(chat::inert);
     }
-    words::action(&action)
+    held_back::with_action(&entry)
 }
 
 #[cfg(test)]
@@ -328,6 +329,7 @@ mod tests {
             version: Version(2),
             action,
             scores: Default::default(),
+            held_back: None,
             who: Default::default(),
             basis: Default::default(),
         };
@@ -382,6 +384,17 @@ mod tests {
 
     fn kinds(found: Vec<Notification>) -> Vec<Kind> {
         found.iter().map(|notification| notification.kind).collect()
+    }
+
+    #[test]
+    fn a_complete_rollout_says_who_is_held_back_and_until_when() {
+        let mut fleet = fleet(vec![AuditAction::Ended(Ending::Complete)], &[]);
+        let held = driftnet_shore::HeldBack { count: 3, boats: vec!["auk".into()], until_unix_s: 86_400 };
+        fleet.audit[0].held_back = Some(held.into());
+        assert_eq!(
+            Triggers::since(0).look(&fleet, &[], Instant::now(), 200)[0].text,
+            "Version 2: rollout complete. Held back as a comparison until 1970-01-02T00:00:00Z: auk and 2 more"
+        );
     }
 
     #[test]

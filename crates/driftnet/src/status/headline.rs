@@ -71,13 +71,10 @@ fn logged_progress(facts: &Facts) -> Option<String> {
     let fleet = facts.fleet;
     let Some(Rollout { version, plan, paused, .. }) = facts.rollout() else {
         let trial = fleet.trial.as_ref().filter(|trial| is_complete(fleet, trial.version))?;
-        let held = match trial.held_back.len() {
-            0 => String::new(),
-            boats => format!(", with {} held back as a comparison", words::boats(boats)),
-        };
+        let held = super::held_back::now(fleet, trial.version);
         let labels = fleet.labels_of(trial.version).map(|labels| format!(" ({labels})")).unwrap_or_default();
         return Some(format!(
-            "The rollout of version {} is complete, at {}%{labels}{held}.",
+            "The rollout of version {} is complete, at {}%{labels}.{held}",
             trial.version, trial.percent
         ));
     };

@@ -28,7 +28,7 @@ pub fn on_track(track: TrackName, text: &str) -> String {
 /// The action, followed by the name of whoever ordered it.
 pub fn entry(entry: &Entry) -> String {
     let who = entry.who.as_ref().map(|who| format!(" ({})", escape_bidi(who)));
-    action(&entry.action) + &who.unwrap_or_default()
+    super::held_back::with_action(entry) + &who.unwrap_or_default()
 }
 
 pub fn action(action: &AuditAction) -> String {
