@@ -30,9 +30,9 @@ use crate::{
 const DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The largest message is an inventory, at eight bytes a record.
 const MAX_MESSAGE: usize = 4 << 20;
-/// A peer that falls so many messages behind is dropped. The queues hold a report of every boat, and 128 MB of pieces.
-const URGENT_QUEUE: usize = 1 << 16;
-const BULK_QUEUE: usize = 1 << 13;
+/// A peer that falls so many messages behind is dropped. There is a queue for each priority. They hold every rollback, a
+/// report of every boat, and 128 MB of pieces.
+const QUEUES: [usize; 3] = [1 << 16, 1 << 16, 1 << 13];
 /// Strangers who connect and say nothing can hold no more of the station's file descriptors than this.
 const MOST_HANDSHAKES: usize = 64;
 
@@ -45,8 +45,7 @@ pub(crate) struct Links {
 
 struct Link {
     dialler: BoatId,
-    urgent: Sender<Message>,
-    bulk: Sender<Message>,
+    queues: [Sender<Message>; 3],
     hang_up: Arc<Notify>,
 }
 
@@ -57,7 +56,7 @@ impl Links {
 
     pub fn send(&self, to: BoatId, message: Message) {
         if let Some(link) = locked(&self.open).get(&to) {
-            let queue = if message.is_bulk() { &link.bulk } else { &link.urgent };
+            let queue = &link.queues[message.priority() as usize];
             queue.try_send(message).unwrap_or_else(|_| link.hang_up.notify_one());
         }
     }
@@ -121,11 +120,10 @@ impl Links {
         if peer == self.tls.own || locked(&self.open).get(&peer).is_some_and(|link| link.dialler < dialler) {
             return;
         }
-        let ((urgent, urgent_queue), (bulk, bulk_queue)) =
-            (mpsc::channel(URGENT_QUEUE), mpsc::channel(BULK_QUEUE));
+        let [urgent, routine, bulk] = QUEUES.map(mpsc::channel);
+        let (queues, waiting) = ([urgent.0, routine.0, bulk.0], [urgent.1, routine.1, bulk.1]);
         let hang_up = Arc::new(Notify::new());
-        let replaced =
-            locked(&self.open).insert(peer, Link { dialler, urgent, bulk, hang_up: hang_up.clone() });
+        let replaced = locked(&self.open).insert(peer, Link { dialler, queues, hang_up: hang_up.clone() });
         replaced.inspect(|link| link.hang_up.notify_one());
         (self.deliver)(Input::Connected(peer));
         tracing::info!(station = peer.0, "connected on the backhaul");
@@ -133,7 +131,7 @@ impl Links {
         let Err(error) = tokio::select! {
             biased;
             () = hang_up.notified() => Err(anyhow!("the peer does not keep up")),
-            ended = write(writer, urgent_queue, bulk_queue) => ended,
+            ended = write(writer, waiting) => ended,
             ended = self.read(peer, reader) => ended,
         };
         if locked(&self.open).get(&peer).is_some_and(|link| Arc::ptr_eq(&link.hang_up, &hang_up)) {
@@ -168,13 +166,13 @@ impl Links {
 
 async fn write(
     mut writer: WriteHalf<Stream>,
-    mut urgent: Receiver<Message>,
-    mut bulk: Receiver<Message>,
+    [mut urgent, mut routine, mut bulk]: [Receiver<Message>; 3],
 ) -> Result<Infallible> {
     loop {
         let message = tokio::select! {
             biased;
             message = urgent.recv() => message,
+            message = routine.recv() => message,
             message = bulk.recv() => message,
         };
         let bytes = postcard::to_stdvec(&message.context("the connection was replaced")?)?;

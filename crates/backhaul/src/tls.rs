@@ -1,6 +1,6 @@
 //! Mutual TLS between stations. After the handshake each end says its number, which its certificate must bear out.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_release::BoatId;
@@ -15,8 +15,9 @@ use tokio_rustls::{
         ClientConfig, RootCertStore, ServerConfig,
         client::verify_server_name,
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
         server::{ParsedCertificate, WebPkiClientVerifier},
+        time_provider::TimeProvider,
         version::TLS13,
     },
 };
@@ -25,6 +26,20 @@ use crate::certificates::{ANY_SHORE, Service, read, station_name};
 
 /// The kernel takes no more than this ahead of the network, so that an urgent message can overtake a release.
 const UNSENT: u32 = 32 << 10;
+
+/// Nothing of a TLS record can be read until all of it has come, so a long one would pass for silence on a slow link.
+const LONGEST_RECORD: usize = 4200;
+
+/// The date on which every certificate is checked, which is in the year 2001. They never expire, and a station's wall clock
+/// may read anything.
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
+    }
+}
 
 pub(crate) type Stream = TlsStream<TcpStream>;
 
@@ -47,14 +62,15 @@ impl Tls {
             folder.display()
         );
         let crypto = Arc::new(aws_lc_rs::default_provider());
-        let server = ServerConfig::builder_with_provider(crypto.clone())
+        let mut server = ServerConfig::builder_with_details(crypto.clone(), Arc::new(FixedDate))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(
                 WebPkiClientVerifier::builder_with_provider(authority.clone(), crypto.clone()).build()?,
             )
             .with_single_cert(vec![certificate.clone()], key.clone_key())
             .context("backhaul.key is not the key of backhaul.pem; copy both again")?;
-        let client = ClientConfig::builder_with_provider(crypto)
+        server.max_fragment_size = Some(LONGEST_RECORD);
+        let client = ClientConfig::builder_with_details(crypto, Arc::new(FixedDate))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(authority)
             .with_client_auth_cert(vec![certificate], key)?;

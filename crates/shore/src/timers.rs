@@ -104,8 +104,10 @@ pub(crate) const SIGNATURE_EXPIRY: Duration = seconds(20);
 pub(crate) const HELLO_INTERVAL: Duration = seconds(1);
 /// A driver ends a connection on which nothing has arrived for this long.
 pub const SILENCE_LIMIT: Duration = seconds(8);
-/// A peer that sends no piece of a chunk for this long is not asked for as long again. A disk that fails to save a
-/// chunk gets the same pause.
+/// How often a station sends each peer its route adverts, while it takes part in a search for a model.
+pub(crate) const ADVERT_INTERVAL: Duration = seconds(4);
+/// A peer that is asked for chunks, and sends no piece or record for this long, is not asked for as long again. A disk
+/// that fails to save a chunk gets the same pause.
 pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
 
 // Several shores.

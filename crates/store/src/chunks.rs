@@ -93,23 +93,27 @@ impl Store {
         wanted: Range<u16>,
     ) -> Result<Vec<Verified<Symbol>>, JobError> {
         let ChunkRef { release, part, number } = chunk;
+        let (found, others) = (self.to_serve(chunk)?, self.xor_operands(release, xor)?);
+        Ok(found.encode(release.layout(*part).code(*number), wanted, xor, &others, &*self.math))
+    }
+
+    fn to_serve(&self, chunk: &ChunkRef) -> Result<Verified<Chunk>, JobError> {
+        let ChunkRef { release, part, number } = chunk;
         let index = || twice(|| self.index_or_rescan(release));
-        let found = match part {
+        match part {
             Part::Delta => {
                 let hash = self.hash_of(chunk)?;
-                self.served.get_or_read(hash, || self.loose(release, *part, *number, hash))?
+                self.served.get_or_read(hash, || self.loose(release, *part, *number, hash))
             }
-            Part::Index => self.check(Ok(index()?.bytes().clone()), release.model.index)?,
+            Part::Index => self.check(Ok(index()?.bytes().clone()), release.model.index),
             Part::Model => {
                 let index = index()?;
                 let hash = index.blocks()[usize::from(*number)];
                 let built = || self.block(&index, &self.files(release, &index), *number);
                 self.served
-                    .get_or_read(hash, || self.loose(release, *part, *number, hash).or_else(|_| built()))?
+                    .get_or_read(hash, || self.loose(release, *part, *number, hash).or_else(|_| built()))
             }
-        };
-        let others = self.xor_operands(release, xor)?;
-        Ok(found.encode(release.layout(*part).code(*number), wanted, xor, &others, &*self.math))
+        }
     }
 
     /// The chunks that `xor` names. Only a delta's chunks are ever XORed together.
@@ -122,11 +126,22 @@ impl Store {
     }
 
     pub(crate) fn read_chunk(&self, chunk: &ChunkRef) -> Result<Bytes, JobError> {
-        Ok(self.loose(&chunk.release, chunk.part, chunk.number, self.hash_of(chunk)?)?.bytes.clone())
+        let found = match chunk.part {
+            // Those that the radio is sending stay in memory.
+            Part::Delta => self.loose(&chunk.release, chunk.part, chunk.number, self.hash_of(chunk)?),
+            _ => self.to_serve(chunk),
+        };
+        Ok(found?.bytes.clone())
     }
 
     pub(crate) fn save_chunk(&self, chunk: &ChunkRef, bytes: Bytes) -> Result<(), JobError> {
-        self.save_delta(&chunk.release, &[Chunk::verify(bytes, self.hash_of(chunk)?, &*self.math)?])
+        let sound = Chunk::verify(bytes, self.hash_of(chunk)?, &*self.math)?;
+        match chunk.part {
+            Part::Delta => self.save_delta(&chunk.release, &[sound]),
+            part => Ok(self
+                .chunk_files(&chunk.release, part)
+                .save(&self.drafts, [(chunk.number, sound)].into_iter())?),
+        }
     }
 
     /// For a job that needs the chunk for something else, and so must say which one is damaged.

@@ -142,11 +142,20 @@ pub struct BackhaulSettings {
     pub latency: Span,
     /// The names of the boats that are on the backhaul too.
     pub gateways: Vec<String>,
+    pub fades: Option<Fades>,
+}
+
+/// Every gateway's link works for one span and is dead for the other, in turn, throughout the run.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fades {
+    pub up: Span,
+    pub down: Span,
 }
 
 impl Default for BackhaulSettings {
     fn default() -> Self {
-        Self { rate: BitRate(20_000_000), latency: Span(50 * MILLISECOND), gateways: Vec::new() }
+        Self { rate: BitRate(20_000_000), latency: Span(50 * MILLISECOND), gateways: Vec::new(), fades: None }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! No fault closes a connection politely. Its messages are lost, and each end learns of that from the silence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftnet_release::BoatId;
 use driftnet_shore::backhaul::{Input, LogReply, LogRequest, Message, Output, SILENCE_LIMIT};
@@ -10,7 +10,7 @@ use driftnet_shore::backhaul::{Input, LogReply, LogRequest, Message, Output, SIL
 use super::shared_log::SharedLog;
 use crate::{
     history::Life,
-    scenario::{BackhaulSettings, Scenario, Station},
+    scenario::{BackhaulSettings, Fades, Scenario, Station},
     units::{Micros, SECOND},
 };
 
@@ -26,6 +26,7 @@ pub(super) struct Backhaul {
     ports: BTreeMap<Station, Endpoint>,
     /// Each direction of each pair that can connect, by sender and receiver.
     links: BTreeMap<(Station, Station), Direction>,
+    is_fading: bool,
     log: SharedLog,
     /// By time, and then in the order of planning.
     planned: BTreeMap<(Micros, u64), Step>,
@@ -49,13 +50,36 @@ struct Direction {
     is_open: bool,
     /// Counts the changes of `is_possible`. A change cancels whatever was planned before it.
     era: u32,
-    last_urgent_arrival: Micros,
+    /// The messages that wait to be sent, by their priority.
+    queues: [VecDeque<Message>; 3],
+    is_sending: bool,
 }
 
 enum Step {
-    Deliver { from: Station, to: Station, era: u32, input: Input },
-    Ask { shore: Station, run: u32, request: LogRequest },
-    Answer { shore: Station, run: u32, reply: Option<LogReply> },
+    Deliver {
+        from: Station,
+        to: Station,
+        era: u32,
+        input: Input,
+    },
+    /// The connection is free for its next message.
+    Sent {
+        from: Station,
+        to: Station,
+        era: u32,
+    },
+    /// The gateways' links fade, or come back.
+    Fade,
+    Ask {
+        shore: Station,
+        run: u32,
+        request: LogRequest,
+    },
+    Answer {
+        shore: Station,
+        run: u32,
+        reply: Option<LogReply>,
+    },
 }
 
 impl Backhaul {
@@ -69,11 +93,15 @@ impl Backhaul {
             settings: scenario.backhaul.clone(),
             ports: stations.iter().map(|&station| (station, port(chart.id(station)))).collect(),
             links: pairs.map(|pair| (pair, Direction::default())).collect(),
+            is_fading: false,
             log: SharedLog::new(chart.shores()),
             planned: BTreeMap::new(),
             plans: 0,
         };
         backhaul.rewire(0);
+        if let Some(fades) = backhaul.settings.fades {
+            backhaul.plan(fades.up.0, Step::Fade);
+        }
         backhaul
     }
 
@@ -128,6 +156,16 @@ impl Backhaul {
                 back.is_open |= matches!(input, Input::Connected(_));
                 return Some((to, input));
             }
+            Step::Sent { from, to, era } if self.links[&(from, to)].era == era => {
+                self.send_next(now, from, to)
+            }
+            Step::Sent { .. } => {}
+            Step::Fade => {
+                let Fades { up, down } = self.settings.fades?;
+                self.is_fading = !self.is_fading;
+                self.plan(now + if self.is_fading { down.0 } else { up.0 }.max(DIAL_INTERVAL), Step::Fade);
+                self.rewire(now);
+            }
             Step::Ask { shore, run, .. } | Step::Answer { shore, run, reply: Some(_) }
                 if !self.log.serves(now, shore) =>
             {
@@ -149,6 +187,18 @@ impl Backhaul {
         let (&to, _) =
             self.ports.iter().find(|(_, port)| port.id == to).expect("a station sends only to its peers");
         let Some(link) = self.links.get_mut(&(from, to)).filter(|link| link.is_open) else { return };
+        link.queues[message.priority() as usize].push_back(message);
+        if !link.is_sending {
+            self.send_next(now, from, to);
+        }
+    }
+
+    /// A station's connections take turns on its line, a message at a time.
+    fn send_next(&mut self, now: Micros, from: Station, to: Station) {
+        let link = self.links.get_mut(&(from, to)).expect("only a link has messages");
+        let (next, era) = (link.queues.iter_mut().find_map(VecDeque::pop_front), link.era);
+        link.is_sending = next.is_some();
+        let Some(message) = next else { return };
         let size = postcard::experimental::serialized_size(&message).expect("a message is plain data") as u64;
         let takes = (size + size.div_ceil(PAYLOAD) * HEADERS) * 8 * SECOND / self.settings.rate.0;
         let mut occupy = |station, line: fn(&mut Endpoint) -> &mut Micros| {
@@ -156,15 +206,11 @@ impl Backhaul {
             *until = now.max(*until) + takes;
             *until
         };
-        let in_turn =
+        let sent_at =
             occupy(from, |port| &mut port.sends_until).max(occupy(to, |port| &mut port.receives_until));
-        if !message.is_bulk() {
-            link.last_urgent_arrival = now.max(link.last_urgent_arrival) + takes;
-        }
-        let at = if message.is_bulk() { in_turn } else { link.last_urgent_arrival };
-        let step =
-            Step::Deliver { from, to, era: link.era, input: Input::Message(self.ports[&from].id, message) };
-        self.plan(at + self.settings.latency.0, step);
+        let input = Input::Message(self.ports[&from].id, message);
+        self.plan(sent_at, Step::Sent { from, to, era });
+        self.plan(sent_at + self.settings.latency.0, Step::Deliver { from, to, era, input });
     }
 
     /// Opens and breaks connections after a fault, and finds the log's majority.
@@ -172,7 +218,9 @@ impl Backhaul {
         let (mut news, handshake) = (Vec::new(), 3 * self.round_trip());
         for (&(from, to), link) in &mut self.links {
             let (one, other) = (&self.ports[&from], &self.ports[&to]);
-            let is_possible = one.life == Life::Awake && other.life == Life::Awake && one.side == other.side;
+            let has_faded = self.is_fading && !(one.id.is_shore() && other.id.is_shore());
+            let is_possible =
+                one.life == Life::Awake && other.life == Life::Awake && one.side == other.side && !has_faded;
             if is_possible != link.is_possible {
                 *link = Direction { is_possible, era: link.era + 1, ..Direction::default() };
                 let (after, input) = match is_possible {

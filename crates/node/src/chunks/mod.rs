@@ -66,6 +66,8 @@ pub(crate) struct ChunkTable {
     shelf: BTreeMap<ReleaseId, Stream>,
     /// Deltas whose removal is queued. The removal will undo whatever is saved ahead of it in the lane.
     removing: Vec<ReleaseId>,
+    /// The streams that are wanted, most urgent first.
+    wanted: Vec<StreamId>,
     owners: Owners,
     priority: Priority,
     is_serving: bool,
@@ -81,9 +83,31 @@ impl ChunkTable {
     }
 
     pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
-        let shelved = self.shelf.get(&release.id()).filter(|_| part == Part::Delta);
-        let stream = shelved.or_else(|| self.streams.get(&stream_id(release.id(), part)))?;
-        (stream.release == *release).then_some(&stream.state.have)
+        self.stream_of(release.id(), part).map(|stream| &stream.state.have)
+    }
+
+    /// The chunk, if it is held.
+    pub fn find(&self, release: ReleaseId, part: Part, number: u16) -> Option<ChunkRef> {
+        self.stream_of(release, part).filter(|it| it.state.have.contains(number)).map(|it| it.chunk(number))
+    }
+
+    fn stream_of(&self, release: ReleaseId, part: Part) -> Option<&Stream> {
+        let shelved = self.shelf.get(&release).filter(|_| part == Part::Delta);
+        shelved
+            .or_else(|| self.streams.get(&stream_id(release, part)))
+            .filter(|it| it.release.id() == release)
+    }
+
+    /// The chunks that are wanted and not held, most urgent first.
+    pub fn wanted(&self) -> impl Iterator<Item = (Release, Part, BitSet)> {
+        let streams = self.wanted.iter().filter_map(|id| self.streams.get(id));
+        streams.map(|it| (it.release.clone(), it.part, it.state.want.without(&it.state.have).collect()))
+    }
+
+    /// A block or an index is on the disk, and so is not asked for again, however late the next plan comes.
+    pub fn note_fetched(&mut self, chunk: &ChunkRef) {
+        let stream = self.streams.get_mut(&stream_id(chunk.release.id(), chunk.part));
+        stream.into_iter().for_each(|stream| stream.state.want.remove(chunk.number));
     }
 
     /// The releases whose deltas are kept.
@@ -176,6 +200,7 @@ impl ChunkTable {
         self.reassembly
             .retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.state.want.contains(chunk.number)));
         self.retry_refused(link.now, out);
+        self.wanted = wanted.iter().map(|item| item.stream).collect();
         wanted.retain(|item| self.can_take(item.stream));
         link.lacks_chunks = wanted.iter().any(|item| item.lacking);
         self.priority.set(link.now, &wanted);

@@ -1,15 +1,21 @@
 //! What a shore or a gateway needs of its node, to share records, reports and chunks by other means than the radio.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_release::{BitSet, BoatId, Part, Record, Release, ReleaseId, Verified};
+use driftnet_release::{BitSet, BoatId, Part, Record, Release, ReleaseId, Testimony, Verified};
 use driftnet_store::{ChunkRef, Job, JobError};
 
 use super::Node;
 use crate::{
     ledger::LedgerError,
     output::{Notice, Ticket},
+    wire::RouteAdvert,
 };
+
+/// A gateway's link is slow or dear. In a search it counts as this many further hops, so that boats prefer a way by radio.
+const UPLINK_HOPS: u8 = 7;
 
 impl Node {
     pub fn id(&self) -> BoatId {
@@ -27,6 +33,18 @@ impl Node {
         self.router.relay.is_home = has_uplink;
     }
 
+    /// Whether shore has a gateway with which it has compared records. That is as good as a neighbour on the air.
+    pub fn set_gateway(&mut self, has_gateway: bool) {
+        self.has_gateway = has_gateway;
+    }
+
+    /// Signs a peer's challenge with this station's own key.
+    pub fn testify(&self, challenge: u64) -> Bytes {
+        let testimony =
+            Testimony { challenge, digest: self.ledgers.digest().0, licence: self.licence.clone() };
+        testimony.sign(&self.key, self.ledgers.trust())
+    }
+
     /// With an uplink, turns the reports that wait for the radio into [`Notice::Report`]s.
     pub fn hand_over_reports(&mut self) {
         self.router.relay.hand_over(&self.link, &mut self.out);
@@ -41,6 +59,27 @@ impl Node {
     pub fn hear_record(&mut self, now: Time, record: Verified<Record>) {
         self.link.now = now;
         self.hear(record);
+    }
+
+    /// While this is false, the disk is so far behind that only rollbacks and amendments are taken.
+    pub fn has_room_for_records(&self) -> bool {
+        !self.saves.is_full()
+    }
+
+    /// This station's part in the searches for models.
+    pub fn adverts(&self) -> Vec<RouteAdvert> {
+        self.tracks.iter().flat_map(|track| track.search.adverts(self.link.now)).collect()
+    }
+
+    /// Takes a peer's adverts as from a neighbour, except that no route leads from a shore through a gateway.
+    pub fn hear_adverts(&mut self, now: Time, peer: BoatId, mut adverts: Vec<RouteAdvert>) {
+        self.link.now = now;
+        let further =
+            if self.id().is_shore() || self.link.neighbours.contains(peer) { 0 } else { UPLINK_HOPS };
+        for advert in &mut adverts {
+            advert.hops = advert.hops.filter(|_| peer.is_shore()).map(|hops| hops.saturating_add(further));
+        }
+        self.with_each_track(|track, shared| track.search.handle(shared.link, shared.ledger, peer, &adverts));
     }
 
     /// The station has compared records over the backhaul, so it need not meet another by radio before it moves forward.
@@ -62,14 +101,24 @@ impl Node {
             .collect()
     }
 
-    /// Returns whether this chunk of a delta is held. If so, [`Notice::ChunkRead`] follows.
-    pub fn read_chunk(&mut self, release: ReleaseId, number: u16) -> bool {
-        let is_held =
-            |it: &Release| self.table.held(it, Part::Delta).is_some_and(|held| held.contains(number));
-        let Some(release) = self.table.deltas().find(|it| it.id() == release && is_held(it)) else {
-            return false;
+    /// The chunks that this station lacks and has a use for, most urgent first.
+    pub fn chunks_to_fetch(&self) -> Vec<(Release, Part, BitSet)> {
+        let deltas = self.deltas_to_keep().into_iter();
+        let deltas = deltas.map(|(release, _)| (release.clone(), Part::Delta, self.table.lacking(&release)));
+        // `publish` waits for another shore to have the newest delta.
+        let mut all: Vec<_> = match self.id().is_shore() {
+            true => deltas.chain(self.table.wanted()).collect(),
+            false => self.table.wanted().chain(deltas).collect(),
         };
-        self.out.job(Job::ReadChunk(ChunkRef { release: release.clone(), part: Part::Delta, number }));
+        let mut seen = BTreeSet::new();
+        all.retain(|(release, part, chunks)| !chunks.is_empty() && seen.insert((release.id(), *part)));
+        all
+    }
+
+    /// Returns whether this chunk is held. If so, [`Notice::ChunkRead`] follows.
+    pub fn read_chunk(&mut self, (release, part, number): (ReleaseId, Part, u16)) -> bool {
+        let Some(chunk) = self.table.find(release, part, number) else { return false };
+        self.out.job(Job::ReadChunk(chunk));
         true
     }
 
@@ -89,10 +138,12 @@ impl Node {
 
     pub(super) fn handle_chunk_saved(&mut self, chunk: ChunkRef, result: Result<(), JobError>) {
         match &result {
+            Ok(()) if chunk.part != Part::Delta => self.table.note_fetched(&chunk),
             Ok(()) if self.table.is_removing(&chunk.release) => {}
             Ok(()) => self.table.add(&mut self.out, &chunk.release, [chunk.number]),
             Err(error) => self.out.disk_error(error),
         }
+        self.tracks.iter_mut().for_each(|track| track.handle_assembled(self.link.now, &chunk, &result));
         self.out.notice(Notice::ChunkSaved { chunk, is_saved: result.is_ok() });
     }
 

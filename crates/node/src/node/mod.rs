@@ -76,6 +76,7 @@ pub struct Node {
     retention: Retention,
     /// The daemon has been told to end.
     is_ending: bool,
+    has_gateway: bool,
     submissions: Submissions,
     leftovers: leftovers::Leftovers,
     router: Router,
@@ -123,6 +124,7 @@ impl Node {
             sample_every: settings.sample_every,
             retention: settings.retention,
             is_ending: false,
+            has_gateway: false,
             submissions: Submissions::default(),
             router: Router::new(&mut link),
             log_sender: LogSender::default(),
@@ -424,7 +426,7 @@ impl Node {
     fn review_health(&mut self) {
         self.router.relay.review(&mut self.link);
         if self.link.id.is_shore() {
-            let has_neighbours = self.link.neighbours.count() > 0;
+            let has_neighbours = self.link.neighbours.count() > 0 || self.has_gateway;
             self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });
         }
         self.review_reports();

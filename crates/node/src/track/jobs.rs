@@ -82,7 +82,7 @@ impl Track {
         true
     }
 
-    /// A chunk that came over the air has been checked and saved, or has failed.
+    /// A chunk that came from another station has been checked and saved, or has failed.
     pub fn handle_assembled(&mut self, now: Time, chunk: &ChunkRef, result: &Result<(), JobError>) {
         match result {
             Ok(()) => {

@@ -1,17 +1,25 @@
-//! How deltas cross the backhaul. Each station says which chunks it holds, and pulls those that it lacks.
+//! How chunks cross the backhaul. Each station says which it holds, and pulls those that its node wants.
 //!
 //! A station asks each peer for the chunks that the fewest others hold, in a random order. So the shore that took a release
 //! sends each chunk about once, and the other shores complete each other.
+//!
+//! Invariant: what has come of a chunk is kept for as long as the chunk is wanted, whatever becomes of the connection.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_node::Node;
+use driftnet_node::{
+    Node,
+    wire::{RouteAdvert, StreamId, stream_id},
+};
 use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::ChunkRef;
 
-use super::{Backhaul, Body, Outbox, PIECE, message::ChunkName};
+use super::{
+    Backhaul, Body, Outbox, PIECE,
+    message::{ChunkName, SMALL_PIECE},
+};
 use crate::timers::CHUNK_TIMEOUT;
 
 /// A station asks a peer for more while it awaits fewer bytes than this, or only one chunk.
@@ -24,6 +32,7 @@ const MOST_DELTAS: usize = 4096;
 #[derive(Default)]
 pub(super) struct Exchange {
     peers: BTreeMap<BoatId, Peer>,
+    downloads: BTreeMap<ChunkName, Download>,
     saving: BTreeSet<ChunkName>,
     disk_rests_until: Time,
 }
@@ -33,32 +42,43 @@ struct Peer {
     holds: BTreeMap<ReleaseId, BitSet>,
     /// What the peer has been told that this station holds.
     told: BTreeMap<ReleaseId, BitSet>,
-    downloads: BTreeMap<ChunkName, Download>,
-    /// The chunks that are being read for the peer.
-    uploads: BTreeSet<ChunkName>,
-    next_piece_by: Time,
-    rests_until: Time,
+    /// The models that the peer says it has built, of those that are searched for. `None` until it has sent route adverts.
+    models: Option<BTreeSet<StreamId>>,
+    /// The chunks that are awaited from the peer, and how many bytes of each were asked for.
+    asked: BTreeMap<ChunkName, usize>,
+    /// The chunks that are being read for the peer, and the offset from which it wants each.
+    uploads: BTreeMap<ChunkName, u32>,
+    /// When the peer last sent a piece or a record, or was asked for a chunk while none was awaited.
+    busy_at: Time,
+    /// The peer has timed out. It is not asked again until all that it had queued has had time to come.
+    is_resting: bool,
 }
 
 struct Download {
     chunk: ChunkRef,
+    /// The peer that was asked last.
+    from: BoatId,
     bytes: Vec<u8>,
 }
 
 impl Download {
-    fn size(&self) -> usize {
-        self.chunk.release.layout(Part::Delta).code(self.chunk.number).chunk_len()
+    fn left(&self) -> usize {
+        let ChunkRef { release, part, number } = &self.chunk;
+        release.layout(*part).code(*number).chunk_len().saturating_sub(self.bytes.len())
     }
 }
 
 impl Peer {
-    fn has(&self, (release, number): ChunkName) -> bool {
-        self.holds.get(&release).is_some_and(|held| held.contains(number))
+    fn has(&self, (release, part, number): ChunkName) -> bool {
+        match part {
+            Part::Delta => self.holds.get(&release).is_some_and(|held| held.contains(number)),
+            _ => self.models.as_ref().is_some_and(|it| it.contains(&stream_id(release, Part::Model))),
+        }
     }
 
     fn has_room(&self) -> bool {
-        let (count, bytes) = (self.downloads.len(), self.downloads.values().map(Download::size));
-        count < 2 || count < MOST_AT_ONCE && bytes.sum::<usize>() < WINDOW
+        let count = self.asked.len();
+        !self.is_resting && (count < 2 || count < MOST_AT_ONCE && self.asked.values().sum::<usize>() < WINDOW)
     }
 }
 
@@ -86,13 +106,23 @@ impl Exchange {
         }
     }
 
-    pub fn handle_want(&mut self, node: &mut Node, from: BoatId, name @ (release, number): ChunkName) {
+    pub fn handle_adverts(&mut self, from: BoatId, adverts: &[RouteAdvert]) {
+        let built = adverts.iter().filter(|it| it.hops == Some(0)).map(|it| it.model);
+        self.peers.entry(from).and_modify(|peer| peer.models = Some(built.collect()));
+    }
+
+    /// The peer has sent something that its other pieces wait behind.
+    pub fn note_busy(&mut self, now: Time, from: BoatId) {
+        self.peers.entry(from).and_modify(|peer| peer.busy_at = now);
+    }
+
+    pub fn handle_want(&mut self, node: &mut Node, from: BoatId, name: ChunkName, offset: u32) {
         if let Some(peer) = self.peers.get_mut(&from)
             && peer.uploads.len() < MOST_AT_ONCE
-            && !peer.uploads.contains(&name)
-            && node.read_chunk(release, number)
+            && !peer.uploads.contains_key(&name)
+            && node.read_chunk(name)
         {
-            peer.uploads.insert(name);
+            peer.uploads.insert(name, offset);
         }
     }
 
@@ -100,9 +130,11 @@ impl Exchange {
     pub fn handle_read(&mut self, out: &mut Outbox, chunk: &ChunkRef, bytes: Option<&Bytes>) {
         let chunk = name_of(chunk);
         for (&id, peer) in &mut self.peers {
-            let (true, Some(bytes)) = (peer.uploads.remove(&chunk), bytes) else { continue };
-            for (offset, piece) in (0..).step_by(PIECE).zip(bytes.chunks(PIECE)) {
-                out.send(id, Body::Piece { chunk, offset, bytes: bytes.slice_ref(piece) });
+            let (Some(start), Some(bytes)) = (peer.uploads.remove(&chunk), bytes) else { continue };
+            let size = if id.is_shore() { PIECE } else { SMALL_PIECE };
+            for offset in (start as usize..bytes.len()).step_by(size) {
+                let piece = bytes.slice(offset..bytes.len().min(offset + size));
+                out.send(id, Body::piece(chunk, offset as u32, piece));
             }
         }
     }
@@ -115,16 +147,14 @@ impl Exchange {
         from: BoatId,
         (name, offset, bytes): (ChunkName, u32, &[u8]),
     ) -> bool {
-        let Some(peer) = self.peers.get_mut(&from) else { return false };
-        let Some(download) = peer.downloads.get_mut(&name).filter(|it| it.bytes.len() == offset as usize)
-        else {
-            return false;
-        };
-        peer.next_piece_by = now + CHUNK_TIMEOUT;
-        download.bytes.extend(bytes);
-        let is_whole = download.bytes.len() >= download.size();
+        self.note_busy(now, from);
+        let Some(download) = self.downloads.get_mut(&name).filter(|it| it.from == from) else { return false };
+        let known = download.bytes.len().checked_sub(offset as usize);
+        download.bytes.extend(known.and_then(|known| bytes.get(known..)).unwrap_or_default());
+        let is_whole = download.left() == 0;
         if is_whole {
-            let Download { chunk, bytes } = peer.downloads.remove(&name).expect("it was just found");
+            let Download { chunk, bytes, .. } = self.downloads.remove(&name).expect("it was just found");
+            self.peers.entry(from).and_modify(|peer| _ = peer.asked.remove(&name));
             node.save_chunk(chunk, bytes.into());
             self.saving.insert(name);
         }
@@ -145,42 +175,53 @@ impl Exchange {
         let deltas = node.deltas_to_keep();
         for (&id, peer) in &mut self.peers {
             tell_holdings(id, peer, &deltas, out);
-            if !peer.downloads.is_empty() && now >= peer.next_piece_by {
-                peer.downloads.clear();
-                peer.rests_until = now + CHUNK_TIMEOUT;
+            if !peer.asked.is_empty() && now - peer.busy_at >= CHUNK_TIMEOUT {
+                peer.asked.clear();
+                peer.is_resting = true;
             }
+            peer.is_resting &= now - peer.busy_at < 2 * CHUNK_TIMEOUT;
         }
+        let wanted = node.chunks_to_fetch();
+        self.downloads.retain(|&name @ (id, part, number), _| {
+            self.peers.values().any(|peer| peer.asked.contains_key(&name))
+                || wanted
+                    .iter()
+                    .any(|(it, of, chunks)| (it.id(), *of) == (id, part) && chunks.contains(number))
+        });
         if now < self.disk_rests_until || self.saving.len() >= MOST_AT_ONCE {
             return;
         }
-        for (release, held) in &deltas {
-            let mut lacking = Vec::from_iter(release.layout(Part::Delta).all().without(held));
+        for (release, part, lacking) in wanted {
+            let mut lacking = Vec::from_iter(lacking.iter().map(|number| (release.id(), part, number)));
             node.rng().shuffle(&mut lacking);
-            self.ask_for(now, release, lacking, out);
+            self.ask_for(now, &release, lacking, out);
         }
     }
 
-    fn ask_for(&mut self, now: Time, release: &Release, mut lacking: Vec<u16>, out: &mut Outbox) {
-        let is_under_way = |name| {
-            self.saving.contains(&name) || self.peers.values().any(|it| it.downloads.contains_key(&name))
-        };
-        lacking.retain(|&number| !is_under_way((release.id(), number)));
-        lacking.sort_by_cached_key(|&number| {
-            self.peers.values().filter(|it| it.has((release.id(), number))).count()
+    fn ask_for(&mut self, now: Time, release: &Release, mut lacking: Vec<ChunkName>, out: &mut Outbox) {
+        lacking.retain(|name| {
+            !self.saving.contains(name) && self.peers.values().all(|peer| !peer.asked.contains_key(name))
+        });
+        lacking.sort_by_cached_key(|&name| {
+            let left = self.downloads.get(&name).map_or(usize::MAX, Download::left);
+            (left, self.peers.values().filter(|it| it.has(name)).count())
         });
         // A gateway's link is slow or dear, so no station pulls from one.
-        for (&id, peer) in self.peers.iter_mut().filter(|(id, peer)| id.is_shore() && now >= peer.rests_until)
-        {
+        for (&id, peer) in self.peers.iter_mut().filter(|(id, _)| id.is_shore()) {
             while peer.has_room()
-                && let Some(at) = lacking.iter().position(|&number| peer.has((release.id(), number)))
+                && let Some(at) = lacking.iter().position(|&name| peer.has(name))
             {
-                if peer.downloads.is_empty() {
-                    peer.next_piece_by = now + CHUNK_TIMEOUT;
+                if peer.asked.is_empty() {
+                    peer.busy_at = now;
                 }
-                let chunk =
-                    ChunkRef { release: release.clone(), part: Part::Delta, number: lacking.remove(at) };
-                out.send(id, Body::Want(name_of(&chunk)));
-                peer.downloads.insert(name_of(&chunk), Download { chunk, bytes: Vec::new() });
+                let name @ (_, part, number) = lacking.remove(at);
+                let bytes = self.downloads.remove(&name).map(|begun| begun.bytes).unwrap_or_default();
+                let offset = if peer.models.is_some() { bytes.len() as u32 } else { 0 };
+                let download =
+                    Download { chunk: ChunkRef { release: release.clone(), part, number }, from: id, bytes };
+                out.send(id, Body::want(name, offset));
+                peer.asked.insert(name, download.left());
+                self.downloads.insert(name, download);
             }
         }
     }
@@ -198,5 +239,5 @@ fn tell_holdings(id: BoatId, peer: &mut Peer, deltas: &[(Release, BitSet)], out:
 }
 
 fn name_of(chunk: &ChunkRef) -> ChunkName {
-    (chunk.release.id(), chunk.number)
+    (chunk.release.id(), chunk.part, chunk.number)
 }

@@ -3,38 +3,47 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_node::wire::RecordTag;
-use driftnet_release::{BitSet, ReleaseId};
+use driftnet_node::wire::{RecordTag, RouteAdvert};
+use driftnet_release::{BitSet, Part, ReleaseId};
 use serde::{Deserialize, Serialize};
 
 use crate::findings::Trouble;
 
-/// A piece takes half a second at 256 kbps, which is then the longest that it can hold up a rollback.
+/// A rollback waits for the piece that is being sent.
 pub(crate) const PIECE: usize = 16 << 10;
+/// A gateway's link may be slow. This takes a second at 32 kbps.
+pub(super) const SMALL_PIECE: usize = 4 << 10;
 
 /// Drivers only carry messages, so the contents are private.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
 
-/// One chunk of one release's delta.
-pub(super) type ChunkName = (ReleaseId, u16);
+/// One chunk of one release.
+pub(super) type ChunkName = (ReleaseId, Part, u16);
 
+/// New kinds go at the end. A station passes over those that it does not know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// A station sends this every second, so that silence shows a dead connection. A gateway has no standing.
     Hello(Option<Standing>),
     /// The sender's records at the start of the connection.
     Inventory(Vec<RecordTag>),
-    Record(Bytes),
+    Record {
+        bytes: Bytes,
+        #[serde(skip)]
+        is_urgent: bool,
+    },
     /// Every record that the inventory lacked has been sent.
     InStep,
     Report(Bytes),
     MissingList(Bytes),
     /// The chunks of a delta that the sender holds now.
     Holds(ReleaseId, BitSet),
-    Want(ChunkName),
+    /// Asks for a whole chunk of a delta.
+    Want((ReleaseId, u16)),
+    /// Some bytes of a chunk of a delta.
     Piece {
-        chunk: ChunkName,
+        chunk: (ReleaseId, u16),
         offset: u32,
         bytes: Bytes,
     },
@@ -42,6 +51,35 @@ pub(crate) enum Body {
     /// The note of a token's revocation, which has taken effect at the sender.
     Revoked(Bytes),
     Clock(ClockReading),
+    /// The sender's part in the searches for models, as on the air. A station that sends this also answers `WantFrom`.
+    Search(Vec<RouteAdvert>),
+    /// Asks for any chunk, from this offset on.
+    WantFrom(ChunkName, u32),
+    /// Some bytes of a model's block or index.
+    ModelPiece {
+        chunk: ChunkName,
+        offset: u32,
+        bytes: Bytes,
+    },
+    /// Asks a shore to show that it is not revoked, by signing this number.
+    Challenge(u64),
+    Testimony(Bytes),
+}
+
+impl Body {
+    pub(super) fn want(chunk: ChunkName, offset: u32) -> Self {
+        match (chunk, offset) {
+            ((release, Part::Delta, number), 0) => Self::Want((release, number)),
+            _ => Self::WantFrom(chunk, offset),
+        }
+    }
+
+    pub(super) fn piece(chunk: ChunkName, offset: u32, bytes: Bytes) -> Self {
+        match chunk {
+            (release, Part::Delta, number) => Self::Piece { chunk: (release, number), offset, bytes },
+            _ => Self::ModelPiece { chunk, offset, bytes },
+        }
+    }
 }
 
 /// The clock by which a shore dates its stages, holds and lists.
@@ -66,13 +104,26 @@ pub(crate) enum ArchiveMessage {
     End(String),
 }
 
+/// A driver sends the messages of one priority in order, and only while none of an earlier priority is waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Rollbacks, holds, and the keys that verify them.
+    Urgent,
+    Routine,
+    Bulk,
+}
+
 impl Message {
-    /// Whether other messages should overtake this one, so that a rollback never waits behind a release.
-    pub fn is_bulk(&self) -> bool {
-        matches!(
-            self.0,
-            Body::Piece { .. } | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_))
-        )
+    pub fn priority(&self) -> Priority {
+        match self.0 {
+            Body::Inventory(_) | Body::Record { is_urgent: true, .. } | Body::MissingList(_) => {
+                Priority::Urgent
+            }
+            Body::Piece { .. }
+            | Body::ModelPiece { .. }
+            | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_)) => Priority::Bulk,
+            _ => Priority::Routine,
+        }
     }
 }
 

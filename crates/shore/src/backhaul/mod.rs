@@ -6,21 +6,23 @@
 
 mod chunks;
 mod message;
+mod proof;
+mod records;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_node::{
-    Ledgers, Node, Notice,
-    wire::{Digest, RecordTag},
-};
-use driftnet_release::{BoatId, Record, Verified};
+use driftnet_node::{Node, Notice};
+use driftnet_release::{BoatId, Part};
 
-use self::chunks::Exchange;
-pub use self::message::Message;
-pub(crate) use self::message::{ArchiveMessage, Body, ClockReading, PIECE, Standing};
-use crate::timers::HELLO_INTERVAL;
+pub use self::message::{Message, Priority};
+use self::{chunks::Exchange, proof::Proof, records::Records};
+pub(crate) use self::{
+    message::{ArchiveMessage, Body, ClockReading, PIECE, Standing},
+    records::{fingerprint, in_verifiable_order},
+};
+use crate::timers::{ADVERT_INTERVAL, HELLO_INTERVAL};
 pub use crate::{
     log::shared::{Head, LogReply, LogRequest},
     timers::{LEASE, SILENCE_LIMIT},
@@ -59,12 +61,14 @@ pub(crate) struct Backhaul {
 #[derive(Default)]
 struct Peer {
     standing: Option<Standing>,
-    /// The records that the peer has or has been sent. `None` until its inventory has come.
-    records: Option<BTreeSet<RecordTag>>,
-    /// The state of the ledger when it was last compared with `records`.
-    compared_at: Option<(Digest, usize)>,
+    records: Records,
+    /// Only a gateway asks for one.
+    proof: Option<Proof>,
+    takes_reports: bool,
     /// The last missing-report list that crossed the connection.
     missing_list: Bytes,
+    /// When the peer was last sent route adverts, and whether there were any.
+    advertised: Option<(Time, bool)>,
 }
 
 #[derive(Default)]
@@ -111,10 +115,9 @@ impl Backhaul {
             Input::Connected(id) => {
                 self.remove(id);
                 if !node.ledgers().trust().is_revoked(id) {
-                    self.peers.insert(id, Peer::default());
+                    let proof = (!node.id().is_shore()).then(|| Proof::new(node.rng().u64(..)));
+                    self.peers.insert(id, Peer { proof, ..Peer::default() });
                     self.chunks.add(id);
-                    self.out
-                        .send(id, Body::Inventory(node.ledgers().records().map(|it| it.id.into()).collect()));
                     self.hello.1 = now;
                 }
             }
@@ -127,28 +130,40 @@ impl Backhaul {
 
     fn handle_message(&mut self, now: Time, node: &mut Node, from: BoatId, body: Body) -> bool {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
-        let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::Piece { .. });
+        let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::WantFrom(..));
         match body {
             Body::Hello(standing) => peer.standing = standing.filter(|_| from.is_shore()),
-            Body::Inventory(tags) => {
-                peer.records = Some(tags.into_iter().collect());
-                let records = peer.unsent_records(node.ledgers()).into_iter().map(Body::Record);
-                records.chain([Body::InStep]).for_each(|body| self.out.send(from, body));
-            }
-            Body::InStep => node.note_in_step(),
-            Body::Record(bytes) => {
-                let Ok(record) = node.ledgers().trust().verify(bytes) else { return false };
-                peer.records.iter_mut().for_each(|known| _ = known.insert(record.id.into()));
-                node.hear_record(now, record);
+            Body::Inventory(tags) => peer.records.handle_inventory(node, &mut self.out, from, tags),
+            Body::InStep => peer.records.handle_in_step(node),
+            Body::Record { bytes, .. } => {
+                self.chunks.note_busy(now, from);
+                peer.records.handle_record(now, node, bytes);
             }
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
+                peer.proof.iter_mut().for_each(|it| it.handle_list(node.ledgers().trust(), &bytes));
                 node.flood_list(&bytes);
                 peer.missing_list = bytes;
             }
+            Body::Challenge(challenge) => self.out.send(from, Body::Testimony(node.testify(challenge))),
+            Body::Testimony(signed) => peer
+                .proof
+                .iter_mut()
+                .for_each(|it| it.handle_testimony(node.ledgers().trust(), from, &signed)),
+            Body::Search(adverts) => {
+                self.chunks.handle_adverts(from, &adverts);
+                node.hear_adverts(now, from, adverts);
+            }
             Body::Holds(release, chunks) => self.chunks.handle_holds(from, release, chunks),
-            Body::Want(chunk) => self.chunks.handle_want(node, from, chunk),
-            Body::Piece { chunk, offset, bytes } => {
+            Body::Want((release, number)) => {
+                self.chunks.handle_want(node, from, (release, Part::Delta, number), 0)
+            }
+            Body::WantFrom(chunk, offset) => self.chunks.handle_want(node, from, chunk, offset),
+            Body::Piece { chunk: (release, number), offset, bytes } => {
+                let chunk = (release, Part::Delta, number);
+                return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
+            }
+            Body::ModelPiece { chunk, offset, bytes } => {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
             // Only one of several shores has a use for these, and takes them before they get here.
@@ -159,7 +174,10 @@ impl Backhaul {
 
     pub fn handle_notice(&mut self, now: Time, notice: &Notice) {
         match notice {
-            Notice::Report(bytes) => self.tell_shores(&Body::Report(bytes.clone())),
+            Notice::Report(bytes) => {
+                let shores = self.peers.iter().filter(|(_, peer)| peer.takes_reports);
+                shores.for_each(|(&shore, _)| self.out.send(shore, Body::Report(bytes.clone())));
+            }
             Notice::ChunkRead(chunk, bytes) => self.chunks.handle_read(&mut self.out, chunk, bytes.as_ref()),
             Notice::ChunkSaved { chunk, is_saved } => self.chunks.handle_saved(now, chunk, *is_saved),
             _ => {}
@@ -171,17 +189,21 @@ impl Backhaul {
         let revoked = Vec::from_iter(self.peers().filter(|&id| node.ledgers().trust().is_revoked(id)));
         revoked.into_iter().for_each(|id| self.remove(id));
         if self.is_hello_due(now) || standing != self.hello.0 {
-            self.peers.keys().for_each(|&id| self.out.send(id, Body::Hello(standing.clone())));
+            for (&id, peer) in &self.peers {
+                self.out.send(id, Body::Hello(standing.clone()));
+                if let Some(proof) = peer.proof.as_ref().filter(|_| !peer.is_proven(node)) {
+                    self.out.send(id, Body::Challenge(proof.challenge));
+                }
+            }
             self.hello = (standing, now + HELLO_INTERVAL);
         }
         for (&id, peer) in &mut self.peers {
-            peer.unsent_records(node.ledgers())
-                .into_iter()
-                .for_each(|it| self.out.send(id, Body::Record(it)));
-            if let Some(list) = node.signed_list().filter(|&list| *list != peer.missing_list) {
-                peer.missing_list = list.clone();
-                self.out.send(id, Body::MissingList(list.clone()));
-            }
+            peer.review(now, node, &mut self.out, id);
+        }
+        if node.id().is_shore() {
+            node.set_gateway(self.peers.iter().any(|(id, peer)| !id.is_shore() && peer.records.is_in_step));
+        } else {
+            node.set_uplink(self.peers.iter().any(|(id, peer)| id.is_shore() && peer.is_proven(node)));
         }
         self.chunks.review(now, node, &mut self.out);
     }
@@ -193,25 +215,24 @@ impl Backhaul {
 }
 
 impl Peer {
-    /// The records that the peer lacks, which count as sent from now on.
-    fn unsent_records(&mut self, ledger: &Ledgers) -> Vec<Bytes> {
-        let Some(known) = &mut self.records else { return Vec::new() };
-        if self.compared_at.replace(fingerprint(ledger)) == Some(fingerprint(ledger)) {
-            return Vec::new();
-        }
-        in_verifiable_order(ledger)
-            .filter(|it| known.insert(it.id.into()))
-            .map(|it| it.bytes.clone())
-            .collect()
+    fn is_proven(&self, node: &Node) -> bool {
+        self.proof.as_ref().is_none_or(|proof| proof.stands(node.ledgers().trust()))
     }
-}
 
-/// A value that changes whenever the ledger does. The digest alone covers only recent releases.
-pub(crate) fn fingerprint(ledger: &Ledgers) -> (Digest, usize) {
-    (ledger.digest(), ledger.iter().map(|track| track.records().len()).sum())
-}
-
-/// Every record, beginning with the amendments and declarations, which bring the keys that verify the others.
-pub(crate) fn in_verifiable_order(ledger: &Ledgers) -> impl Iterator<Item = &Verified<Record>> {
-    ledger.main().roots_records().into_iter().chain(ledger.records().filter(|it| !it.content.is_roots()))
+    fn review(&mut self, now: Time, node: &Node, out: &mut Outbox, id: BoatId) {
+        self.records.review(node, out, id);
+        self.takes_reports = id.is_shore() && self.is_proven(node);
+        if let Some(list) = node.signed_list().filter(|&it| *it != self.missing_list && self.is_proven(node))
+        {
+            self.missing_list = list.clone();
+            out.send(id, Body::MissingList(list.clone()));
+        }
+        if self.advertised.is_none_or(|(at, _)| now - at >= ADVERT_INTERVAL) {
+            let adverts = node.adverts();
+            if !adverts.is_empty() || self.advertised.is_none_or(|(_, had_any)| had_any) {
+                self.advertised = Some((now, !adverts.is_empty()));
+                out.send(id, Body::Search(adverts));
+            }
+        }
+    }
 }

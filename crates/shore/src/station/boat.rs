@@ -16,7 +16,6 @@ impl Boat {
         let backhaul = self.backhaul.get_or_insert_default();
         if backhaul.handle(now, &mut self.node, input) {
             backhaul.review(now, &mut self.node, None);
-            self.node.set_uplink(backhaul.peers().any(|peer| peer.is_shore()));
         }
     }
 

@@ -174,9 +174,12 @@ impl Search {
         if self.turn.take_if(|turn| turn.has_come(link, Class::Search, Wait::ForSlot)).is_some()
             && !self.routes.is_empty()
         {
-            let adverts = self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(link.now));
-            link.send(Class::Search, None, &[Message::Search(adverts.collect())]);
+            link.send(Class::Search, None, &[Message::Search(self.adverts(link.now))]);
         }
+    }
+
+    pub fn adverts(&self, now: Time) -> Vec<RouteAdvert> {
+        self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(now)).collect()
     }
 
     fn prolong(&mut self, link: &mut Link, release: &Release, lasts: Duration) {
