@@ -93,6 +93,8 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub const MAX_CHUNKS: u64 = MAX_CHUNKS;
+
     pub fn chunks(&self) -> u16 {
         self.len.div_ceil(self.cut.chunk_size.into()) as u16
     }
