@@ -32,6 +32,8 @@ pub struct Contents {
     pub built: Vec<Release>,
     /// Versions that are not built, but have an index or loose blocks here, or that the detector may have.
     pub unfinished: Vec<Release>,
+    /// Which blocks have been fetched of those that have any.
+    pub loose_blocks: Vec<(Release, BitSet)>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
     /// The versions that an earlier run of the daemon may have left the detector with, oldest first: those that have
@@ -82,6 +84,7 @@ impl Contents {
             deltas: Vec::new(),
             built: Vec::new(),
             unfinished: Vec::new(),
+            loose_blocks: Vec::new(),
             marks: Vec::new(),
             detector_may_have: Vec::new(),
             current_fallback: None,

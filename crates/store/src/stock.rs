@@ -72,7 +72,9 @@ impl Stock<'_> {
         if self.folders.contains(&paths::name(release)) {
             contents.built.push(release.clone());
         } else {
-            let begun = [Part::Index, Part::Model].iter().any(|part| !self.held(release, *part).is_empty());
+            let blocks = self.held(release, Part::Model);
+            let begun = !blocks.is_empty() || !self.held(release, Part::Index).is_empty();
+            contents.loose_blocks.extend((!blocks.is_empty()).then(|| (release.clone(), blocks)));
             // A folder can be lost while the detector still runs it, so the log says so until the version is removed.
             let is_lost = log.is_offered(release);
             contents.unfinished.extend((begun || is_lost).then(|| release.clone()));

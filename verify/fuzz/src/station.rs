@@ -74,6 +74,7 @@ impl Station {
             marks: vec![(FLEET.factory.release.clone(), Mark::Loaded)],
             detector_may_have: vec![FLEET.factory.release.clone()],
             unfinished: Vec::new(),
+            loose_blocks: Vec::new(),
             checkpoints: Default::default(),
             measurements: None,
             hold: driftnet_store::Reading::Absent,

@@ -27,6 +27,8 @@ pub(crate) struct Builder {
     is_overtaken: bool,
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, MissingChunks>,
+    /// The models that the last run had begun to fetch, and until when they are kept whether or not a goal needs them.
+    resumed: (Vec<Release>, Time),
     /// The releases that this station's own goals need next, and when a chunk of one last arrived. Only these count
     /// against starving, since other releases may go on arriving while these are nowhere to be had.
     awaited: Vec<ReleaseId>,
@@ -87,10 +89,18 @@ pub(crate) struct BuildInputs<'a> {
 }
 
 impl Builder {
-    pub fn new(now: Time, radio: &Radio) -> Self {
+    pub fn new(now: Time, radio: &Radio, loose_blocks: &[(Release, BitSet)]) -> Self {
+        let starved_after = radio.stretched_for_a_release(timers::STARVATION_TIMEOUT);
+        let begun = |(model, blocks): &(Release, BitSet)| {
+            let (part, chunks, fetched) = (Part::Model, BitSet::default(), blocks.clone());
+            (model.id(), MissingChunks { part, chunks, fetched, base: None, stale_at: now })
+        };
+        let resumed = loose_blocks.iter().map(|(model, _)| model.clone()).collect();
         Self {
-            starved_after: radio.stretched_for_a_release(timers::STARVATION_TIMEOUT),
+            starved_after,
             progress_at: now,
+            lacks: loose_blocks.iter().map(begun).collect(),
+            resumed: (resumed, now + starved_after + timers::RESUME_GRACE),
             ..Self::default()
         }
     }
@@ -143,6 +153,9 @@ impl Builder {
         }));
 
         plan.ingredients.extend(installed.runner_up(inputs.ledger, inputs.boat, &goals.to_build).cloned());
+        let (resumed, until) = &mut self.resumed;
+        resumed.retain(|it| inputs.now < *until && !installed.has(it) && !inputs.ledger.is_rolled_back(it));
+        plan.ingredients.extend(resumed.iter().cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
         plan.ingredients.splice(..0, in_hand.cloned());
         // The loose blocks of any other release are removed.
@@ -260,8 +273,14 @@ impl Builder {
     }
 
     /// Something that was fetched for the release is no longer on the disk, so the next build looks again.
-    pub fn handle_lost(&mut self, release: &Release) {
-        self.lacks.remove(&release.id());
+    pub fn handle_lost(&mut self, chunk: &ChunkRef) {
+        match self.lacks.get_mut(&chunk.release.id()).filter(|it| it.fetched.contains(chunk.number)) {
+            Some(lacks) if chunk.part == Part::Model => {
+                lacks.fetched.remove(chunk.number);
+                lacks.chunks = BitSet::default();
+            }
+            _ => _ = self.lacks.remove(&chunk.release.id()),
+        }
     }
 
     /// A version has become sound, and may have blocks that others lack.

@@ -126,6 +126,8 @@ pub(super) const VERSION_RETRY: Duration = seconds(10);
 pub(super) const STARVATION_TIMEOUT: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. It is tried again if none arrives for this long.
 pub(super) const MISSING_BLOCKS_RECHECK: Duration = seconds(180);
+/// A start keeps a half-fetched model for this long beyond [`STARVATION_TIMEOUT`], so that a search can show its use again.
+pub(super) const RESUME_GRACE: Duration = seconds(600);
 /// Proxy fetches wait this long after each chunk of a delta that is due, so that they cannot slow a release that is moving.
 pub(super) const PROXY_FETCH_DELAY: Duration = seconds(30);
 /// The wait after the disk fails a build.

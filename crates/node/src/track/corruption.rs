@@ -46,7 +46,7 @@ impl Track {
         match part {
             Part::Delta => {}
             _ if installed.has(release) => installed.found_damaged(out, release),
-            _ => builder.handle_lost(release),
+            _ => builder.handle_lost(chunk),
         }
     }
 

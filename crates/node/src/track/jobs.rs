@@ -89,7 +89,7 @@ impl Track {
                 self.builder.handle_fetched(now, chunk);
                 self.search.handle_fetched();
             }
-            Err(JobError::Lacks(Lacks::Index)) => self.builder.handle_lost(&chunk.release),
+            Err(JobError::Lacks(Lacks::Index)) => self.builder.handle_lost(chunk),
             Err(_) => {}
         }
     }

@@ -104,7 +104,7 @@ impl Track {
             only_relays,
             retention,
             installed,
-            builder: Builder::new(now, &link.radio),
+            builder: Builder::new(now, &link.radio, &contents.loose_blocks),
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
