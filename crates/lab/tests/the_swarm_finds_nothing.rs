@@ -61,6 +61,11 @@ fn among_several_shores() {
 }
 
 #[test]
+fn after_a_long_history_and_behind_a_gateway() {
+    play(swarm::LONG.start..swarm::LONG.start + 20);
+}
+
+#[test]
 fn with_tracks_shores_and_weather_mixed() {
     let seeds = swarm::MIXED..swarm::MIXED + 60;
     let drawn = swarm::drawn(seeds.clone()).unwrap();

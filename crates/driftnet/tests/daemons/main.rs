@@ -16,6 +16,7 @@ mod a_copied_folder_is_repaired;
 mod a_download_is_sound_or_says_why;
 mod a_failed_publish_leaves_nothing;
 mod a_fitted_model_reaches_the_boats;
+mod a_gateway_finds_the_true_shore;
 mod a_hold_delays_activation;
 mod a_hook_that_cannot_run_blames_no_version;
 mod a_late_second_place_undoes_no_order;

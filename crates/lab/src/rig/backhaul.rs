@@ -2,7 +2,7 @@
 
 use std::{fs::File, io::Write, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::{
     etcd::Etcd,
@@ -25,6 +25,7 @@ pub struct Backhaul {
 impl Backhaul {
     /// Call once the stations have their configs.
     pub fn new(scenario: &Scenario, operator: &Operator) -> Result<Self> {
+        ensure!(scenario.backhaul.fades.is_none(), "only in `sim` can the backhaul fade; use `cut-backhaul`");
         let (chart, wires) = (&scenario.chart, Wires::new(&scenario.backhaul));
         let etcd = chart.has_several_shores().then(|| Etcd::new(operator, &wires)).transpose()?;
         let shores = chart.shores().map(|shore| Ok((shore, ReservedPort::new()?))).collect::<Result<_>>()?;

@@ -6,6 +6,7 @@
 mod drawn;
 mod exceptions;
 mod fleet;
+mod history;
 mod shores;
 mod story;
 mod tracks;
@@ -47,6 +48,8 @@ pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
 pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 /// Each seed from this one on may draw tracks, several shores and weather, in any combination.
 pub const MIXED: u64 = 3_000_000_000;
+/// These seeds draw a long history, and an island behind a gateway.
+pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -129,6 +132,8 @@ impl Draw {
         let mixes_in = |part, one_in| seed >= MIXED && dice(seed, part, 1).random_ratio(1, one_in);
         let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
             shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
+        } else if LONG.contains(&seed) {
+            history::tell(&mut fleet, dice(seed, "swarm's history", 0))
         } else {
             if seed >= WIDE {
                 wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));

@@ -37,7 +37,7 @@ impl Goals {
         let with_deltas: BTreeSet<_> = on_disk.iter().map(|release| release.id()).collect();
         let bases = on_disk.iter().filter_map(|release| ledger.base_of(release));
         let anchors = bases.filter(|base| base.delta.is_some() && !with_deltas.contains(&base.id()));
-        for goal in to_be_run(ledger).chain(anchors) {
+        for goal in ledger.to_be_run().chain(anchors) {
             if !to_build.contains(goal) && upgrade::is_at_hand(goal, ledger, installed, table) {
                 to_build.push(goal.clone());
             }
@@ -78,7 +78,7 @@ impl Goals {
 pub(crate) fn in_reserve<'a>(ledger: &'a Ledger, retention: &Retention) -> Vec<&'a Release> {
     let most = retention.deltas_on_disk().max(Retention::SHORE.shelved);
     let mut reserve = ledger.in_demand(most);
-    for goal in to_be_run(ledger) {
+    for goal in ledger.to_be_run() {
         let lineage = successors(Some(goal), |release| ledger.base_of(release));
         reserve.extend(lineage.take(most).filter(|release| release.delta.is_some()));
     }
@@ -95,7 +95,7 @@ pub(crate) fn needed_again<'a>(
     retention: &Retention,
 ) -> Vec<&'a Release> {
     let on_disk = ledger.in_demand(retention.deltas_on_disk());
-    let goals = ledger.live().take(retention.versions).chain(to_be_run(ledger));
+    let goals = ledger.live().take(retention.versions).chain(ledger.to_be_run());
     let mut lacking: BTreeSet<_> = goals.map(Release::id).collect();
     let mut reserve = in_reserve(ledger, retention);
     reserve.retain(|release| {
@@ -104,12 +104,6 @@ pub(crate) fn needed_again<'a>(
         is_needed && !on_disk.contains(release)
     });
     reserve
-}
-
-/// The version on trial, and the newest that is staged for all.
-fn to_be_run(ledger: &Ledger) -> impl Iterator<Item = &Release> {
-    let for_all = ledger.live().find(|release| ledger.is_staged_for_all(release));
-    ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all)
 }
 
 /// The version on the way to `head` that the oldest delta still in use applies to, unless a fallback lies on that way.

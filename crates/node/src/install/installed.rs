@@ -39,6 +39,8 @@ pub(crate) struct Installed {
     pub held_on: Option<Version>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
     kept: usize,
+    /// At shore, the further places for the versions that are current for some labels.
+    pub places_for_labels: usize,
     /// The most urgent version that found no place since the last [`clear_out`](Self::clear_out).
     waiting: Option<Release>,
     /// Removals that have not ended.
@@ -459,7 +461,7 @@ impl Installed {
     }
 
     fn capacity(&self) -> usize {
-        self.kept + OTHER_PLACES
+        self.kept + self.places_for_labels + OTHER_PLACES
     }
 
     /// Newest first.

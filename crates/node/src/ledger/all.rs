@@ -134,6 +134,11 @@ impl Ledgers {
         self.iter().flat_map(Ledger::compared)
     }
 
+    /// The further records that stations keep and pass on.
+    pub fn older_in_service(&self) -> impl Iterator<Item = &Verified<Record>> {
+        self.iter().flat_map(Ledger::older_in_service)
+    }
+
     pub(crate) fn is_worth_having(&self, record: &Record) -> bool {
         self.of(record.content.track().unwrap_or_default()).is_ok_and(|ledger| ledger.is_worth_having(record))
     }

@@ -3,10 +3,11 @@
 //! Every answer depends on the set alone, so records merge in any order and with any repeats to the same
 //! state. A rollback beats every stage. The set only grows, but for what a rotation declines to keep: that
 //! goes for good, exactly as if it had come after the rotation and been refused. A boat also forgets the
-//! manifests and stages of old releases, which changes no digest. It never forgets a rollback.
+//! manifests and stages of old releases that are out of service, which changes no digest. It never forgets a rollback.
 
 mod all;
 mod closing;
+mod in_service;
 mod past;
 mod publishing;
 mod quota;
@@ -16,6 +17,7 @@ mod window;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    sync::OnceLock,
 };
 
 use driftnet_release::{
@@ -33,6 +35,8 @@ pub struct Ledger {
     trust: Trust,
     records: BTreeMap<RecordTag, Verified<Record>>,
     window: Window,
+    /// The releases in service, once they have been worked out from the records as they are.
+    service: OnceLock<Vec<(Version, ReleaseId)>>,
     quota: Quota,
     digest: Digest,
     releases: BTreeMap<ReleaseId, Release>,
@@ -51,6 +55,7 @@ impl Ledger {
         Self {
             factory: factory.clone(),
             window: Window::new(trust.charter().history.into()),
+            service: OnceLock::new(),
             trust,
             records: BTreeMap::new(),
             quota: Quota::default(),
@@ -127,6 +132,7 @@ impl Ledger {
                 }
             }
         }
+        self.service.take();
         self.window.note(&record.content);
         self.quota.note(&record, self.trust.epoch());
         self.records.insert(tag, record);

@@ -1,4 +1,4 @@
-//! What falls out of the window: it is no longer compared, and a boat forgets it.
+//! What falls out of the window: it is no longer compared, and a boat forgets it once it is out of service.
 
 use driftnet_release::{Content, Record, ReleaseId, Verified, Version};
 
@@ -11,6 +11,14 @@ impl Ledger {
         self.records().filter(|record| self.compares(&record.content))
     }
 
+    /// The manifests and stages of the releases that are in service outside the window.
+    pub fn older_in_service(&self) -> impl Iterator<Item = &Verified<Record>> {
+        let has_any = self.window.start() > Version::FACTORY
+            && self.service().last().is_some_and(|&(oldest, _)| oldest < self.window.start());
+        let records = self.records().take_while(move |_| has_any);
+        records.filter(|it| !self.window.covers(&it.content) && is_among(self.service(), &it.content))
+    }
+
     /// Every ledger has the root's records, and only the default track's counts them.
     pub(super) fn compares(&self, record: &Content) -> bool {
         self.window.covers(record) && (self.track().is_default() || !record.is_roots())
@@ -18,27 +26,32 @@ impl Ledger {
 
     /// Whether stations still pass on the manifest and stages of this version.
     pub fn is_recent(&self, version: Version) -> bool {
-        self.window.has(version)
+        self.window.has(version) || self.service().iter().any(|&(it, _)| it == version)
     }
 
-    /// Whether the record would be compared if it were inserted, and there is room for it. There always is for the
+    /// Whether the record would be kept if it were inserted, and there is room for it. There always is for the
     /// rollback of a release that is known.
     pub(crate) fn is_worth_having(&self, record: &Record) -> bool {
         let mut window = self.window.clone();
         window.note(&record.content);
         let forbids = matches!(&record.content, Content::Rollback(it) if self.release(it.version).is_some());
+        let is_in_service = || match &record.content {
+            Content::Stage(stage) => is_among(&self.service_with(Some(stage)), &record.content),
+            other => is_among(self.service(), other),
+        };
         forbids
-            || window.covers(&record.content) && self.quota.has_room_for(&record.content, self.trust.epoch())
+            || self.quota.has_room_for(&record.content, self.trust.epoch())
+                && (window.covers(&record.content) || is_in_service())
     }
 
     pub(crate) fn window_start(&self) -> Version {
         self.window.start()
     }
 
-    /// Takes out what is no longer compared, unless it is about a release that is still `in_use`.
+    /// Takes out what is no longer compared, unless it is about a release that is in service or `in_use`.
     pub(crate) fn forget(&mut self, in_use: impl Fn(ReleaseId) -> bool) -> Vec<Verified<Record>> {
         let is_spent = |record: &Verified<Record>| match &record.content {
-            content if self.window.covers(content) => false,
+            content if self.window.covers(content) || is_among(self.service(), content) => false,
             Content::Release(release) => !in_use(release.id()),
             Content::Stage(stage) => !in_use(stage.release),
             _ => unreachable!("the window covers every other kind"),
@@ -54,5 +67,13 @@ impl Ledger {
 
     pub(super) fn recount(&mut self) {
         self.digest.0 = self.compared().fold(0, |digest, record| digest ^ RecordTag::from(record.id).0);
+    }
+}
+
+fn is_among(releases: &[(Version, ReleaseId)], record: &Content) -> bool {
+    match record {
+        Content::Release(release) => releases.contains(&(release.version, release.id())),
+        Content::Stage(stage) => releases.contains(&(stage.version, stage.release)),
+        _ => false,
     }
 }

@@ -12,6 +12,7 @@ use super::Ledger;
 impl Ledger {
     pub(crate) fn heed(&mut self, summary: Verified<Summary>) {
         if summary.stands(&self.trust) && !self.summaries.contains(&summary) {
+            self.service.take();
             self.summaries.push(summary);
         }
     }

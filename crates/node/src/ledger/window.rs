@@ -1,4 +1,4 @@
-//! Which releases are recent. Only their manifests and stages are compared between stations, and kept by boats.
+//! Which releases are recent. Only their manifests and stages count in the digest that stations compare.
 //!
 //! The window depends on the set of records alone, and no record outside the window affects it. So stations that have
 //! forgotten different things still agree on it. Rollbacks and amendments are never outside.

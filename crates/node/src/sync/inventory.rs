@@ -7,7 +7,7 @@ use driftnet_release::{Content, Record, Verified};
 use crate::{
     ledger::Ledgers,
     link::Link,
-    wire::{Digest, Message},
+    wire::{self, Digest, Message, RecordTag},
 };
 
 /// With no more neighbours than this, no share of the air holds a station's talk back.
@@ -16,6 +16,9 @@ const FEW_NEIGHBOURS: usize = 4;
 const NEWEST_LISTED: usize = 12;
 /// An inventory also lists this many of the rest, in turn.
 const OLDER_LISTED: usize = 48;
+
+/// Of the records of releases in service outside the window, this many are listed, at random.
+const IN_SERVICE_LISTED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Inventory {
@@ -32,6 +35,23 @@ impl Inventory {
         self.next_listed = (self.next_listed + listed) % older.len().max(1);
         Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
     }
+}
+
+/// Lists the records of the releases that are in service outside the window, if there are any and the frame has room.
+pub(super) fn add_older(link: &mut Link, ledgers: &Ledgers, frame: &mut Vec<Message>) {
+    let mut tags: Vec<RecordTag> = ledgers.older_in_service().map(|record| record.id.into()).collect();
+    if !tags.is_empty() {
+        link.rng.shuffle(&mut tags);
+        tags.truncate(IN_SERVICE_LISTED);
+        frame.push(Message::OlderInventory(older_digest(ledgers), tags));
+        if !wire::fits(frame) {
+            frame.pop();
+        }
+    }
+}
+
+pub(super) fn older_digest(ledgers: &Ledgers) -> Digest {
+    Digest(ledgers.older_in_service().fold(0, |digest, record| digest ^ RecordTag::from(record.id).0))
 }
 
 /// Whether this is one of a few stations that all agree. They may sail together for weeks, and so say less.

@@ -181,6 +181,10 @@ impl Gossip {
             Message::Hello(digest) => self.greeted(link, ledgers, *digest),
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
             Message::Inventory(tags) => self.hear_inventory(link, ledgers, sender, tags),
+            Message::OlderInventory(digest, tags) if *digest != inventory::older_digest(ledgers) => {
+                self.list_soon(link);
+                self.fetch_listed(link, ledgers, sender, tags);
+            }
             Message::Installed(versions) => {
                 self.answer_installed(link, ledgers, sender, TrackName::DEFAULT, versions)
             }
@@ -227,6 +231,10 @@ impl Gossip {
         {
             self.trickle.agree();
         }
+        self.fetch_listed(link, ledgers, sender, tags);
+    }
+
+    fn fetch_listed(&mut self, link: &mut Link, ledgers: &Ledgers, sender: BoatId, tags: &[RecordTag]) {
         let mut has_room = true;
         for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
             if self.partials.has_begun(tag) {
@@ -332,9 +340,13 @@ impl Gossip {
     fn greeted(&mut self, link: &mut Link, ledgers: &Ledgers, digest: Digest) {
         if digest != ledgers.digest() {
             self.reminders.heard_a_difference(link);
-            if self.trickle.has_slowed() && link.answers(ANSWERERS) {
-                self.trickle.disagree(link.now, &mut link.rng);
-            }
+            self.list_soon(link);
+        }
+    }
+
+    fn list_soon(&mut self, link: &mut Link) {
+        if self.trickle.has_slowed() && link.answers(ANSWERERS) {
+            self.trickle.disagree(link.now, &mut link.rng);
         }
     }
 
@@ -445,6 +457,7 @@ impl Gossip {
         lists.extend(rollbacks::name_installed(ledgers, installed));
         lists.push(self.inventory.next_message(link, ledgers));
         rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut lists);
+        inventory::add_older(link, ledgers, &mut lists);
         InHellos::add_newest(ledgers, &mut lists);
         lists
     }

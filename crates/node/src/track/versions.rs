@@ -60,6 +60,7 @@ impl Track {
         let mut on_disk = ledger.in_demand(retention.deltas_on_disk());
         let goals = if link.id.is_shore() {
             on_disk.extend(needed_again(ledger, installed, retention));
+            installed.places_for_labels = ledger.current_for_labels().count();
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
         } else if self.only_relays {
             Goals::default()

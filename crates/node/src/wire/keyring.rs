@@ -90,5 +90,6 @@ fn is_gossip(message: &Message) -> bool {
             | Message::Chain { .. }
             | Message::Installed(..)
             | Message::Summary(..)
+            | Message::OlderInventory(..)
     )
 }

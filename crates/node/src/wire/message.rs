@@ -98,6 +98,8 @@ pub enum Message {
     InstalledOnTracks(Vec<(TrackName, Vec<Version>)>),
     /// A signed [`Summary`](driftnet_release::Summary) of one track's rollbacks.
     Summary(Bytes),
+    /// The digest of my records of releases that are in service outside the window, and some of those records.
+    OlderInventory(Digest, Vec<RecordTag>),
 }
 
 impl<M: Protocol> From<M> for Message {

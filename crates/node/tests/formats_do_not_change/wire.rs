@@ -184,6 +184,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             Message::InstalledOnTracks(vec![("sorter".parse().unwrap(), vec![Version(2), Version(300)])]),
         ),
         ("summary", Message::Summary("summary".into())),
+        ("older_inventory", Message::OlderInventory(Digest(300), vec![RecordTag(300)])),
     ]
 }
 

@@ -23,6 +23,7 @@ mod a_fix_lapses_unless_renewed;
 mod a_forbidden_model_is_replaced_or_stopped;
 mod a_hold_stops_only_moves_forward;
 mod a_liar_keeps_no_record_from_a_boat;
+mod a_long_history_strands_no_boat;
 mod a_lost_ingredient_only_delays_a_release;
 mod a_lost_voucher_is_sent_again;
 mod a_needy_boat_keeps_calling_in_a_crowd;

@@ -71,8 +71,11 @@ impl Records {
 /// the others, then the rollbacks, and then the rest. The newest of those come first. A version's widest stage leads,
 /// since it may be the only reason to keep that version's other records.
 fn worth_having(ledgers: &Ledgers, peer: BoatId) -> Vec<&Verified<Record>> {
-    let mut records: Vec<_> =
-        if peer.is_shore() { ledgers.records().collect() } else { ledgers.compared().collect() };
+    let mut records: Vec<_> = if peer.is_shore() {
+        ledgers.records().collect()
+    } else {
+        ledgers.compared().chain(ledgers.older_in_service()).collect()
+    };
     records.retain(|it| !it.content.is_roots());
     records.sort_by_key(|it| {
         let width = if let Content::Stage(stage) = &it.content { stage.percent.to_bits() } else { 0 };

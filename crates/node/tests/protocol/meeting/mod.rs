@@ -44,6 +44,7 @@ fn is_gossip(message: &mut Message) -> bool {
         Message::Hello(_)
             | Message::Installed(_)
             | Message::Inventory(_)
+            | Message::OlderInventory(..)
             | Message::WantRecord { .. }
             | Message::Piece(_)
     )

@@ -22,12 +22,9 @@ impl Shore {
     /// Call each time that shore judges the fleet.
     pub(crate) fn watch_for_lost_bytes(&mut self) {
         let ledger = self.node.ledger_of(self.track);
-        let on_trial = ledger.on_trial().map(|(release, _)| release);
-        // The boats outside that stage are to run this one.
-        let for_all = ledger.live().find(|release| ledger.is_staged_for_all(release));
         // Every boat has the factory version.
         let damaged = ledger.live().filter(|it| it.version != Version::FACTORY && self.node.is_damaged(it));
-        let needed = on_trial.into_iter().chain(for_all).chain(damaged);
+        let needed = ledger.to_be_run().chain(damaged);
         let lacking = needed.filter(|release| !self.is_known_to_exist(release));
         let since = |version| self.troubles.lacking.get(&version).copied().unwrap_or(self.now);
         self.troubles.lacking = lacking.map(|release| (release.version, since(release.version))).collect();
