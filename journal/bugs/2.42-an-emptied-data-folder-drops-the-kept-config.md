@@ -1,7 +1,5 @@
 # 2.42: after an emptied data folder refills, the next start drops the kept config
 
-This bug is open.
-
 **Found by** an independent check of upgrades at sea.
 
 **How it showed.** `data/` was emptied under the daemon, and refilled. The boat then restarted out of range, and stayed
@@ -14,8 +12,9 @@ copy is overwritten.
 **An attempt that failed.** Copying `slots.json` back in `kept_configs::restore` did not help, since the release comes
 back by radio.
 
-**What a fix might be.** A mark beside `slots.json`, which an emptied folder loses too. Only a file that is missing
-while the mark is there would mean a reset.
+**Fix.** The launcher leaves the mark `slots.saved` beside the file, and an emptied folder loses both. Only a file that is
+missing while the mark is there means a reset.
 
-**Test.** `an_emptied_data_folder_drops_the_kept_config_at_the_next_start`, in `verify/open-bugs/test_upgrades.py`, is
-expected to fail.
+**Test.** `to_remove_the_file_starts_afresh_and_to_empty_the_folder_does_not`.
+
+**Cost.** One empty file. It needs the new package, as the bug does.

@@ -1,4 +1,4 @@
-# 4.43: a stale second copy of the slots wins (open)
+# 4.43: a stale second copy of the slots wins
 
 **Found by** an independent check of upgrades at sea.
 
@@ -8,7 +8,9 @@ range, it ran config 2.
 **Cause.** The old launcher writes `slots.json` only to the data folder, and with no serial. Such a file always loses to a
 copy that has one.
 
-**Fix.** None was tried. To let a file with no serial win would be wrong for a data folder that is restored from before the
-upgrade, so a fix must tell the two apart.
+**Fix.** To let a file with no serial win would be wrong for a data folder that is restored from before the upgrade. The mark
+of [2.42](2.42-an-emptied-data-folder-drops-the-kept-config.md) tells the two apart: such a folder has none.
 
-**Tests.** `what_an_older_launcher_saved_last_outranks_the_second_copy`, which is expected to fail.
+**Tests.** `what_an_older_launcher_saved_last_outranks_the_second_copy`, and the one after it.
+
+**Cost.** A data folder that is copied during such a return, and put back much later, brings its slots with it.

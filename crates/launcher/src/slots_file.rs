@@ -1,19 +1,24 @@
 //! The [memo](Memo) `slots.json`, in the data folder and the second place. The launcher must go on watching the daemon
 //! while a disk hangs, so every wait here is bounded.
+//!
+//! An empty mark in the data folder shows that this launcher has saved the file there. If the file is then missing, or has
+//! no serial number, the operator or an older launcher has had the last word. Without the mark, the folder itself was
+//! emptied or put back, and the second place answers.
 
 use std::{
-    io,
-    path::{Path, PathBuf},
-    sync::mpsc::Receiver,
+    fs, io,
+    path::PathBuf,
+    sync::mpsc::{self, Receiver},
     thread,
     time::Instant,
 };
 
-use driftnet_store::{Memo, MemoWriter, Reading, VERSIONS};
+use driftnet_store::{Memo, MemoWriter, Reading};
 
 use crate::{Slots, protocol::Station, timers};
 
 const NAME: &str = "slots.json";
+const MARK: &str = "slots.saved";
 
 #[derive(Clone)]
 pub struct SlotsFile {
@@ -33,18 +38,23 @@ impl SlotsFile {
         Ok(Self { writer: MemoWriter::start([&data, &second])?, data, second })
     }
 
-    /// To remove the file from a data folder that still has a kept release is the operator's way to start afresh.
+    /// To remove the file is the operator's way to start afresh.
     pub fn read(&self) -> Reading<Slots> {
         match self.read_each() {
-            [Reading::Absent, Reading::Found(copy)] if has_any(&self.data, &copy.value) => {
-                Reading::Found(Slots::default())
-            }
+            [Reading::Absent, _] if self.is_marked() => Reading::Found(Slots::default()),
+            [Reading::Found(Memo { serial: 0, value }), _] if self.is_marked() => Reading::Found(value),
             [own, copy] => own.or_copy(copy, |memo| memo.serial).parse(|memo| Some(memo.value)),
         }
     }
 
     pub fn is_removed(&self) -> bool {
-        self.read_each()[0] == Reading::Absent
+        self.read_each()[0] == Reading::Absent && self.is_marked()
+    }
+
+    fn is_marked(&self) -> bool {
+        let ((done, answer), mark) = (mpsc::channel(), self.data.join(MARK));
+        thread::spawn(move || done.send(mark.exists()));
+        answer.recv_timeout(timers::SLOTS_TIMEOUT).unwrap_or(false)
     }
 
     fn read_each(&self) -> [Reading<Memo<Slots>>; 2] {
@@ -52,13 +62,13 @@ impl SlotsFile {
     }
 
     pub fn save(&self, slots: &Slots) -> Save {
-        let saving = self.writer.save(NAME, slots);
-        Save(vec![saving.second, saving.data])
+        let (saving, mark, (done, in_data)) =
+            (self.writer.save(NAME, slots), self.data.join(MARK), mpsc::channel());
+        // A mark that cannot be made is tried again at the next save.
+        let pass_on = move |saved: io::Result<()>| done.send(saved.inspect(|()| _ = fs::write(mark, "")));
+        thread::spawn(move || saving.data.recv().map(pass_on));
+        Save(vec![saving.second, in_data])
     }
-}
-
-fn has_any(data: &Path, slots: &Slots) -> bool {
-    slots.kept.iter().any(|slot| data.join(VERSIONS).join(&slot.name).exists())
 }
 
 impl Save {
@@ -85,27 +95,55 @@ impl Save {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::path::Path;
 
     use super::*;
     use crate::{Kind, Slot};
 
-    #[test]
-    #[should_panic(expected = "the stale copy won")]
-    fn what_an_older_launcher_saved_last_outranks_the_second_copy() {
-        let top = std::env::temp_dir().join(format!("driftnet-slots-{}", std::process::id()));
+    fn keeping(name: &str) -> Slots {
+        Slots { kept: vec![Slot { kind: Kind::Config, name: name.into() }], ..Slots::default() }
+    }
+
+    /// What is read once this has happened to a data folder that kept slot 2.
+    fn after(story: &str, happen: impl FnOnce(&Path)) -> Slots {
+        let top = std::env::temp_dir().join(format!("driftnet-slots-{}-{story}", std::process::id()));
         let [data, second] = ["data", "second"].map(|name| top.join(name));
-        [&data, &second].into_iter().for_each(|place| fs::create_dir_all(place).unwrap());
+        [&data.join("versions/2"), &second].into_iter().for_each(|place| fs::create_dir_all(place).unwrap());
         let file = SlotsFile::of(&Station { data, second: Some(second), user: 0, format: 2 }).unwrap();
-        let [earlier, later] = ["2", "3"].map(|name| Slots {
-            kept: vec![Slot { kind: Kind::Config, name: name.into() }],
-            ..Slots::default()
-        });
-        file.save(&earlier).0.iter().for_each(|answer| answer.recv().unwrap().unwrap());
-        // The launcher of 0.2.0 writes no serial, and only to the data folder.
-        fs::write(file.data.join(NAME), serde_json::to_vec(&later).unwrap()).unwrap();
+        file.save(&keeping("2")).0.iter().for_each(|answer| answer.recv().unwrap().unwrap());
+        happen(&file.data);
         let read = file.read();
         fs::remove_dir_all(top).unwrap();
-        assert_eq!(read, Reading::Found(later), "the stale copy won");
+        read.known().unwrap().unwrap()
+    }
+
+    fn empty_and_refill(data: &Path) {
+        fs::remove_dir_all(data).unwrap();
+        fs::create_dir_all(data.join("versions/2")).unwrap();
+    }
+
+    /// The launcher of 0.2.0 writes no serial, and only to the data folder.
+    fn save_as_an_older_launcher(data: &Path, name: &str) {
+        fs::write(data.join(NAME), serde_json::to_vec(&keeping(name)).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn what_an_older_launcher_saved_last_outranks_the_second_copy() {
+        assert_eq!(after("older", |data| save_as_an_older_launcher(data, "3")), keeping("3"));
+    }
+
+    #[test]
+    fn but_not_in_a_data_folder_that_is_put_back() {
+        let put_back = |data: &Path| {
+            empty_and_refill(data);
+            save_as_an_older_launcher(data, "1");
+        };
+        assert_eq!(after("put-back", put_back), keeping("2"));
+    }
+
+    #[test]
+    fn to_remove_the_file_starts_afresh_and_to_empty_the_folder_does_not() {
+        assert_eq!(after("removed", |data| fs::remove_file(data.join(NAME)).unwrap()), Slots::default());
+        assert_eq!(after("emptied", empty_and_refill), keeping("2"));
     }
 }
