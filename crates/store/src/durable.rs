@@ -11,6 +11,9 @@ use bytes::Bytes;
 use crate::{Disk, Kind, versions::twice};
 
 const DRAFT: &str = ".draft";
+/// An empty file that each daemon makes, to show that it saves what is left of the crew's holds. Version 0.2.0 does
+/// not save that, and removes the file as a draft.
+pub const HOLDS_ARE_TIMED: &str = "hold.timed.draft";
 
 /// Names drafts, so that jobs in different lanes never share one.
 #[derive(Default)]
@@ -69,7 +72,8 @@ pub(crate) fn tidy_leaving(disk: &dyn Disk, folder: &Path) -> io::Result<(Vec<St
         }
         names => names?,
     };
-    let (mut drafts, names): (Vec<_>, _) = names.into_iter().partition(|name| name.ends_with(DRAFT));
+    let (mut drafts, names): (Vec<_>, _) =
+        names.into_iter().partition(|name| name.ends_with(DRAFT) && name != HOLDS_ARE_TIMED);
     drafts.retain(|draft| disk.remove(&folder.join(draft)).is_err());
     or_later(disk.sync(folder));
     Ok((names, drafts))

@@ -35,6 +35,7 @@ mod watched;
 pub use archive::{Volume, VolumeFile};
 pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
+pub use durable::HOLDS_ARE_TIMED;
 pub use files::ModelFiles;
 pub use forget::Past;
 pub use format::{FORMAT, check_format};

@@ -1,11 +1,12 @@
 //! The crew's holds, kept as [memos](Memo) so that they outlast the daemon, a reboot and the loss of either place.
 //!
 //! A lease is timed on the kernel's boot clock, which nobody can set. No such clock spans a reboot, so the time that is
-//! left is also saved as it runs down, and the next boot goes on from there.
+//! left is also saved as it runs down, and the next boot goes on from there. Only if version 0.2.0 has run since,
+//! which saves no such time, does the wall clock have a say.
 
 use std::{
     collections::BTreeMap,
-    io,
+    fs, io,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
     thread,
@@ -14,12 +15,14 @@ use std::{
 
 use anyhow::Result;
 use driftnet_release::TrackName;
-use driftnet_store::{Memo, MemoWriter, Reading, of_track};
+use driftnet_store::{HOLDS_ARE_TIMED, Memo, MemoWriter, Reading, of_track};
 use serde::{Deserialize, Serialize};
 
 use super::{
     inbox::{Input, Post},
-    spawn_thread, timers,
+    spawn_thread,
+    station::unix_s,
+    timers,
 };
 use crate::{
     replica::{
@@ -46,12 +49,15 @@ struct Lease {
     /// What was left when this was saved.
     #[serde(default)]
     left: Duration,
+    /// The wall clock at that moment.
+    #[serde(default)]
+    saved_at: u64,
 }
 
 impl Lease {
     fn new(length: Duration) -> Self {
         let (taken, left) = (since_boot(), length.min(timers::MAX_HOLD));
-        Self { boot: this_boot().unwrap_or_default(), until: taken + left, taken, left }
+        Self { boot: this_boot().unwrap_or_default(), until: taken + left, taken, left, saved_at: unix_s() }
     }
 
     fn is_of_this_boot(&self) -> bool {
@@ -63,7 +69,14 @@ impl Lease {
         if !self.is_of_this_boot() {
             return Self::new(self.left);
         }
-        Self { left: self.until.saturating_sub(since_boot()).min(timers::MAX_HOLD), ..self.clone() }
+        let left = self.until.saturating_sub(since_boot()).min(timers::MAX_HOLD);
+        Self { left, saved_at: unix_s(), ..self.clone() }
+    }
+
+    /// For a lease whose boot may have gone on long after it was saved.
+    fn by_the_wall_clock(self) -> Self {
+        let passed = Duration::from_secs(unix_s().saturating_sub(self.saved_at));
+        Self { left: self.left.saturating_sub(passed), ..self }
     }
 }
 
@@ -96,7 +109,8 @@ impl LeaseWriter {
                 }
             }
         }
-        let saver = writer.clone();
+        let (saver, sign) = (writer.clone(), data.join(HOLDS_ARE_TIMED));
+        spawn_thread("lease", move || fs::write(sign, ""))?;
         spawn_thread("lease", move || saver.save_as_they_run_down())?;
         Ok((writer, holds))
     }
@@ -136,7 +150,7 @@ impl LeaseWriter {
             for (&track, saved) in self.leases().iter_mut().filter(|(_, saved)| !saved.left.is_zero()) {
                 let left = saved.until.saturating_sub(since_boot());
                 if saved.left.saturating_sub(left) >= SAVE_INTERVAL.min(saved.left / 10) {
-                    saved.left = left;
+                    (saved.left, saved.saved_at) = (left, unix_s());
                     self.memos.save(&of_track(FILE, track), saved);
                 }
             }
@@ -189,7 +203,10 @@ fn recall(data: &Path, second: Option<&Path>, track: TrackName) -> Reading<Lease
         }
         (own, spare) => {
             let rank = |it: &Memo<Lease>| (it.value.is_of_this_boot().then_some(it.value.taken), it.serial);
-            own.or_copy(spare, rank).parse(|memo| Some(memo.value))
+            let is_timed =
+                matches!(own, Reading::Absent) || data.join(HOLDS_ARE_TIMED).try_exists().unwrap_or(true);
+            let lease = |it: Memo<Lease>| if is_timed { it.value } else { it.value.by_the_wall_clock() };
+            own.or_copy(spare, rank).parse(|memo| Some(lease(memo)))
         }
     }
 }

@@ -85,6 +85,11 @@ fn shore_has_nothing_to_hold() {
 /// Makes both copies of the crew's hold look as they would after a reboot.
 fn reboot(harbour: &mut Harbour) {
     harbour.stop("auk", Signal::KILL);
+    boot_a_day_later(harbour);
+}
+
+/// That is what the wall clock says, which may be wrong.
+fn boot_a_day_later(harbour: &mut Harbour) {
     let places = ["auk/data", "auk/second"].map(|place| harbour.path(place));
     let places = places.each_ref().map(|place| place.as_path());
     let Reading::Found(mut lease) = Memo::<Value>::read_latest(places, "hold", Duration::from_secs(60))
@@ -92,6 +97,7 @@ fn reboot(harbour: &mut Harbour) {
         panic!("no hold was saved");
     };
     lease["boot"] = "an earlier boot".into();
+    lease["saved_at"] = lease["saved_at"].as_u64().map(|time| time - 86_400).into();
     let saving = MemoWriter::start(places).unwrap().save("hold", &lease);
     [saving.data, saving.second].iter().for_each(|answer| answer.recv().unwrap().unwrap());
     harbour.start("auk");
@@ -107,6 +113,19 @@ fn alone() -> Harbour {
     harbour.start("auk");
     harbour.wait_until("it has a second place", || harbour.path("auk/second/charter").exists());
     harbour
+}
+
+#[test]
+fn a_hold_that_ran_out_under_the_last_release_stays_ended_after_a_reboot() {
+    let mut harbour = alone();
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.stop("auk", Signal::TERM);
+    // Version 0.2.0 clears away every draft, and leaves the hold's file alone.
+    let files = std::fs::read_dir(harbour.path("auk/data")).unwrap().map(|entry| entry.unwrap().path());
+    let drafts = files.filter(|file| file.extension().is_some_and(|it| it == "draft"));
+    drafts.for_each(|draft| std::fs::remove_file(draft).unwrap());
+    boot_a_day_later(&mut harbour);
+    assert_eq!(held_for_s(&harbour), 0);
 }
 
 #[test]
