@@ -1,7 +1,5 @@
 # 2.40: a look back runs a version that a summary rolled back
 
-This bug is open, and no fix was attempted.
-
 **Found by** an independent check of upgrades at sea.
 
 **How it showed.** A boat had the package of 0.2.0, and the new program by radio. In a short one-way contact it learnt
@@ -12,8 +10,12 @@ got through too, so the bug could not show.
 **Cause.** `save_proof` in `crates/store/src/records.rs` keeps the summary as the only proof, and 0.2.0 understands
 summaries only for the default track.
 
-**What a fix might be.** The new daemon could also bar the version in a form that 0.2.0 reads, or not look back to the
-packaged program while a summary is its only proof. The second would leave a deaf boat deaf for longer.
+**Fix.** With the summary, the store writes a bar for each release that it forbids, and for any that it hears of later. A
+bar is a mark of failure in the form that 0.2.0 reads, with a serial number that no other mark reaches. The new program
+ignores bars. [318](../318-what-an-older-program-leaves.md) has the options.
 
-**Test.** `a_look_back_runs_a_version_that_a_summary_rolled_back`, in `verify/open-bugs/test_upgrades.py`, is expected
-to fail. It needs `--released`. In one of three runs it could not be set up, because the record got through.
+**Test.** `a_summarys_rollback_on_an_added_track_is_saved_as_the_last_release_reads_it`, and the check's own script with
+the real 0.2.0.
+
+**Cost.** One sector of the log for each such release. If a thief forged the summary, 0.2.0 goes on refusing that release
+on this boat after the rotation. A boat that loses `data/` loses its bars, and has only the summary in its second place.

@@ -1,5 +1,6 @@
 //! What the log holds: signed records, this boat's marks and checkpoints, and shore's notes. All must be saved on a full disk.
 
+mod bars;
 #[cfg(test)]
 mod stored_summaries;
 
@@ -15,6 +16,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::bars::Bars;
 use crate::{
     Checkpoint, Disk, JobError, Kept, Mark, Noted,
     durable::{Drafts, or_later},
@@ -67,6 +69,7 @@ pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     pub offers: Offers,
+    bars: Bars,
     tracks: BTreeMap<TrackName, TrackState>,
 }
 
@@ -142,7 +145,7 @@ impl Records {
                 }
                 Entry::Offered(it) => tracks.entry(TrackName::DEFAULT).or_default().take_if_newer(it),
                 Entry::TrackOffered(track, it) => tracks.entry(track).or_default().take_if_newer(it),
-                Entry::Retired => {}
+                Entry::Retired | Entry::Mark { serial: bars::SERIAL, .. } => {}
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -171,13 +174,16 @@ impl Records {
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
-        let summaries = summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
+        let summaries: Vec<_> =
+            summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
         let offers = Offers::default();
-        let mut log = Self { log, marks, offers, tracks };
+        let mut log = Self { log, marks, offers, tracks, bars: Bars::default() };
         log.list_offers();
         log.note_releases(&records);
-        if !lost_notes.is_empty() {
-            or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
+        summaries.iter().for_each(|summary| log.bars.note_proof(summary.signed()));
+        let lacking = Vec::from_iter(lost_notes.iter().cloned().map(Entry::Note).chain(log.bars.take_due()));
+        if !lacking.is_empty() {
+            or_later(log.append(lacking.into_iter()));
         }
         notes.extend(lost_notes);
         Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }))
@@ -197,6 +203,7 @@ impl Records {
     /// A release under later keys may have the number of one that is rolled back.
     fn note_releases<'a>(&mut self, records: impl IntoIterator<Item = &'a Verified<Record>>) {
         for release in records.into_iter().filter_map(|record| record.content.release()) {
+            self.bars.note_release(release);
             let rolled_back = &mut self.track_of(release).rolled_back;
             if rolled_back.get(&release.version).is_some_and(|rollback| !rollback.forbids(release)) {
                 rolled_back.remove(&release.version);
@@ -210,7 +217,8 @@ impl Records {
             record.chain(note.clone().map(Entry::Note)).flat_map(encode).collect()
         };
         self.note_releases(sure.iter().chain(refusable).flat_map(|entry| &entry.record));
-        let sure: Vec<_> = self.unsettle(sure).into_iter().map(encode).chain(sure.iter().map(join)).collect();
+        let ahead = self.unsettle(sure).into_iter().chain(self.bars.take_due());
+        let sure: Vec<_> = ahead.map(encode).chain(sure.iter().map(join)).collect();
         let refusable: Vec<_> = refusable.iter().map(join).collect();
         self.log.offer(&sure, &refusable).map_err(|(fate, error)| JobError::Unsaved(fate, error))
     }
@@ -228,7 +236,9 @@ impl Records {
     }
 
     pub fn save_proof(&mut self, summary: Bytes) -> io::Result<()> {
-        self.append([Entry::Proof(summary)].into_iter())
+        self.bars.note_proof(&summary);
+        let bars = self.bars.take_due();
+        self.append(bars.into_iter().chain([Entry::Proof(summary)]))
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
@@ -246,6 +256,7 @@ impl Records {
             records.iter().filter_map(|record| Some(record.content.release()?.id())).collect();
         retain(&mut self.log, drafts, |entry| match entry {
             Ok(Entry::Record(bytes)) => !spent.contains(&bytes),
+            Ok(Entry::Mark { serial: bars::SERIAL, release, .. }) => !gone.contains(&release),
             Ok(Entry::Mark { serial, release, .. }) => {
                 !gone.contains(&release)
                     && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
@@ -260,6 +271,7 @@ impl Records {
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
         self.marks.retain(|release, _| !gone.contains(release));
+        self.bars.forget(|release| gone.contains(release));
         self.list_offers();
         Ok(())
     }

@@ -1,0 +1,47 @@
+//! Keeps version 0.2.0 from running a release whose rollback only a summary proves.
+//!
+//! That program may be a boat's package, and reads only the default track's summaries. So each such release of another
+//! track gets a bar: a mark that the release has failed, which outranks every other mark and every order to retry.
+//! This program ignores bars, since a rotation may end their summary.
+
+use driftnet_release::{Release, ReleaseId, Summary};
+
+use super::Entry;
+use crate::Mark;
+
+/// The serial number of every bar. No other mark's comes near it.
+pub(super) const SERIAL: u64 = 1 << 62;
+
+#[derive(Default)]
+pub(super) struct Bars {
+    proofs: Vec<Summary>,
+    unbarred: Vec<Release>,
+}
+
+impl Bars {
+    pub fn note_proof(&mut self, summary: &[u8]) {
+        self.proofs.extend(Summary::claimed(summary));
+    }
+
+    pub fn note_release(&mut self, release: &Release) {
+        if !release.track().is_default() && !self.unbarred.contains(release) {
+            self.unbarred.push(release.clone());
+        }
+    }
+
+    pub fn forget(&mut self, is_gone: impl Fn(&ReleaseId) -> bool) {
+        self.unbarred.retain(|release| !is_gone(&release.id()));
+    }
+
+    /// The bars that have fallen due since the last call.
+    pub fn take_due(&mut self) -> Vec<Entry> {
+        let is_forbidden = |release: &mut Release| self.proofs.iter().any(|proof| proof.forbids(release));
+        self.unbarred.extract_if(.., is_forbidden).map(|release| bar(release.id())).collect()
+    }
+}
+
+fn bar(release: ReleaseId) -> Entry {
+    let last_order = postcard::to_stdvec(&(u32::MAX, u16::MAX)).and_then(|it| postcard::from_bytes(&it));
+    let mark = Mark::FailedAfter(last_order.expect("an order is an epoch and a count"));
+    Entry::Mark { serial: SERIAL, release, mark: Some(mark) }
+}
