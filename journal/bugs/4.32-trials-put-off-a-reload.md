@@ -6,6 +6,10 @@
 
 **Cause.** Each trial restarted the daemon twice, and each restart began the three minutes again.
 
-**Open.** It has had no fix of its own. The check's script passed after [the changes to trials](../267-counts-that-rescue-a-boat.md), so we deleted its expected failure. That was hasty: the script shows the fault again since the later changes to repeated trials (4.40 to 4.42), and we have not traced why.
+**A false all-clear.** The check's script passed after [the changes to trials](../267-counts-that-rescue-a-boat.md), with no fix of its own, and we deleted its expected failure. A daemon takes a silent detector out of the handover only after 15 s, and one on trial never does. So a detector that died just before a trial, or during it, was still handed over as sound, and the count began again.
 
-**Test.** `trials_put_off_the_reload_of_a_dead_detector`, in `verify/open-bugs/test_trials.py`, is back, and is expected to fail.
+**Fix.** The handover carries since when `health` has given no score, and a daemon that skips `activate` goes on counting from there. A score ends the count, so a config whose `health` is broken costs no reload.
+
+**Test.** `a_trial_does_not_put_off_the_reload_of_a_dead_detector`.
+
+**Cost.** None. A daemon of 0.2.0 that runs in between drops the count.

@@ -117,9 +117,13 @@ impl TrackThreads {
         call: DetectorCall,
     ) {
         self.recall_commands(node, call.track);
-        if handover.is_some_and(|handover| handover.skips(&call, self.detector.commands())) {
+        if let Some(handover) = handover
+            && handover.skips(&call, self.detector.commands())
+        {
+            let track = call.track;
             self.detector.take_charge();
             self.answer(now, node, call, None);
+            node.resume_silence(track, handover.silence(track));
         } else if let Some(answer) = self.detector.start(call.clone()) {
             node.handle_detector(now, call.track, call.hook, answer);
             let failure = (answer != Answer::Passed)

@@ -1,5 +1,7 @@
 //! What a daemon needs of its node in order to hand the boat over to another daemon, or to take it over from one.
 
+use std::time::Duration;
+
 use driftnet_base::UNREACHABLE;
 use driftnet_release::TrackName;
 use driftnet_store::Kept;
@@ -37,6 +39,17 @@ impl Node {
 
     pub fn activity(&self, track: TrackName) -> Activity {
         self.track(track).activity(self.link.now, self.ledger_of(track))
+    }
+
+    /// Whether the track's `health` has failed since it last gave a score, or the model was loaded.
+    pub fn is_unscored(&self, track: TrackName) -> bool {
+        self.track(track).is_unscored()
+    }
+
+    /// Call after an `activate` that was skipped, if the detector had given no score for this long. That time counts
+    /// towards its reload.
+    pub fn resume_silence(&mut self, track: TrackName, length: Duration) {
+        self.with_track(track, |track, _| track.resume_silence(length));
     }
 
     /// The rollbacks that neither place is known to have, with the root's records that are needed to verify them.

@@ -158,6 +158,14 @@ impl Track {
         }
     }
 
+    pub fn is_unscored(&self) -> bool {
+        self.activator.is_unscored()
+    }
+
+    pub fn resume_silence(&mut self, length: Duration) {
+        self.activator.resume_silence(length);
+    }
+
     /// Call for each message from a neighbour.
     pub fn note_company(&mut self) {
         self.activator.note_company();

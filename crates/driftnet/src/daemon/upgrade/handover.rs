@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
+    time::Duration,
 };
 
 use driftnet_launcher::{Kind, protocol::ToLauncher};
@@ -17,7 +18,7 @@ use driftnet_store::{Job, version_folder};
 use serde::{Deserialize, Serialize};
 
 use super::{Launcher, model_tracks};
-use crate::{config::Detector, own_tracks::track_of};
+use crate::{config::Detector, own_tracks::track_of, replica::boot_clock::since_boot};
 
 pub struct Handover {
     launcher: Launcher,
@@ -35,6 +36,9 @@ struct Loaded {
     folder: PathBuf,
     /// The hash of the `activate` command. A config that changes the command must show that the new one works.
     command: String,
+    /// Since when `health` has given no score, on the boot clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    silent_since_s: Option<u64>,
 }
 
 impl Handover {
@@ -72,12 +76,23 @@ impl Handover {
         let activate = commands.activate.as_ref();
         let words = activate.map(|line| [line.program.as_str(), &line.arguments.join("\0")].join("\0"));
         let command = blake3::hash(words.unwrap_or_default().as_bytes()).to_string();
-        let wanted = Loaded { version: call.version, folder: call.folder.clone(), command };
-        let is_loaded = call.hook == Hook::Activate && self.loaded.get(&call.track) == Some(&wanted);
+        let wanted =
+            Loaded { version: call.version, folder: call.folder.clone(), command, silent_since_s: None };
+        let is_loaded = call.hook == Hook::Activate
+            && self
+                .loaded
+                .get(&call.track)
+                .is_some_and(|it| Loaded { silent_since_s: None, ..it.clone() } == wanted);
         // A second `activate` of one version means that the node doubts the detector.
         let skips = self.offered.insert(call.track, wanted).is_none() && is_loaded;
         self.take_out(call.track, |_| !skips);
         skips
+    }
+
+    /// How long the track's detector has given no score, over all runs of the daemon.
+    pub fn silence(&self, track: TrackName) -> Duration {
+        let since = self.loaded.get(&track).and_then(|loaded| loaded.silent_since_s);
+        since.map_or(Duration::ZERO, |since| since_boot().saturating_sub(Duration::from_secs(since)))
     }
 
     /// Call for each of the node's outputs, before it is carried out.
@@ -111,6 +126,12 @@ impl Handover {
             self.take_out(track, |_| {
                 node.suspicion(track).is_some() || knows && node.activity(track) == Activity::Down
             });
+            if let Some(loaded) = self.loaded.get_mut(&track).filter(|_| self.activated.contains(&track))
+                && loaded.silent_since_s.is_some() != node.is_unscored(track)
+            {
+                loaded.silent_since_s = node.is_unscored(track).then(|| since_boot().as_secs());
+                self.tell_launcher();
+            }
         }
     }
 

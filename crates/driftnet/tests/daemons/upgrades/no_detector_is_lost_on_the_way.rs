@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use driftnet_launcher::Slots;
 use rustix::process::Signal;
@@ -80,4 +80,15 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
     harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
     harbour.wait_on("auk", "default", 1);
     assert_eq!(harbour.read("auk/has"), "1\n");
+}
+
+/// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.
+#[test]
+fn a_trial_does_not_put_off_the_reload_of_a_dead_detector() {
+    let harbour = Harbour::launched(&["auk"]);
+    harbour.publish_script(2, "[ -e died ] || kill $(cat detector.pid); touch died");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_until("the detector dies", || harbour.path("auk/died").exists());
+    thread::sleep(Duration::from_secs(130));
+    harbour.wait_until("it is loaded again", || harbour.read("auk/loads") == "1\n1\n");
 }
