@@ -17,4 +17,7 @@ would have slowed every boat whose detector is dead and whose mend is on trial.
 
 **Cost.** If a detector dies by itself during a trial, the next trial of that release is ten minutes later.
 
-**What is left.** A release that knocks a detector out for more than ten minutes is still excused each time.
+**A second fix.** A release that knocked a detector out for over ten minutes was still tried for ever, since each trial came before the
+recovery and began it again. So the wait grows fourfold with each trial that begins on a dead detector, up to a day, and soon outlasts the recovery.
+To wait for good would strand a boat whose crew has changed the detector to suit the release. A newer release never waits.
+The test is `the_wait_for_a_detector_comes_to_outlast_a_recovery_of_two_hours`, on the count alone: no test runs daemons for that long.

@@ -3,7 +3,7 @@
 //! It is saved as each trial is asked for. A boat that loses it needs shore to return to an old release, and may give
 //! a new one more trials.
 
-use std::io;
+use std::{io, time::Duration};
 
 use driftnet_launcher::{Slot, Slots};
 use driftnet_store::{Memo, MemoWriter, Reading};
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{config::Config, data::SECOND_PLACE};
 
 const FILE: &str = "trials";
+/// The bounds of the wait for a detector that went down in a trial.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(600), Duration::from_secs(24 * 3600));
 
 pub struct TrialHistory {
     saved: Saved,
@@ -22,8 +24,10 @@ pub struct TrialHistory {
 struct Saved {
     /// The slots that were still kept when the launcher needed their place for a newer one.
     displaced: Vec<Slot>,
-    /// For each kind, the slot that was last tried, if every detector ran just before.
-    tried_in_health: Vec<Slot>,
+    /// For each kind, the slot that was last tried, if every detector ran just before one of its trials. The number counts
+    /// its trials since then that began with a detector down.
+    #[serde(default)]
+    suspects: Vec<(Slot, u32)>,
 }
 
 impl TrialHistory {
@@ -43,17 +47,16 @@ impl TrialHistory {
         self.saved.displaced.contains(slot)
     }
 
-    /// Whether every detector ran just before the slot's last trial.
-    pub fn was_tried_in_health(&self, slot: &Slot) -> bool {
-        self.saved.tried_in_health.contains(slot)
+    /// How long the slot's next trial waits for a detector that an earlier one may have knocked out.
+    pub fn patience(&self, slot: &Slot) -> Duration {
+        self.saved.patience(slot)
     }
 
     /// Call before asking for a trial that shore has answered for. `kept` has the slots that the launcher will still keep
     /// when it begins.
     pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot], detectors_run: bool) {
         self.saved.displace(slot, kept);
-        self.saved.tried_in_health.retain(|other| other.kind != slot.kind);
-        self.saved.tried_in_health.extend(detectors_run.then(|| slot.clone()));
+        self.saved.suspect(slot, detectors_run);
         // The daemon is about to end.
         let saving = self.memos.save(FILE, &self.saved);
         [saving.data, saving.second].iter().for_each(|answer| _ = answer.recv_timeout(SECOND_PLACE));
@@ -61,6 +64,20 @@ impl TrialHistory {
 }
 
 impl Saved {
+    fn suspect(&mut self, tried: &Slot, detectors_run: bool) {
+        self.suspects.retain(|(slot, _)| slot.kind != tried.kind || slot == tried);
+        match self.suspects.iter_mut().find(|(slot, _)| slot == tried) {
+            Some((_, in_vain)) => *in_vain = in_vain.saturating_add((!detectors_run).into()),
+            None => self.suspects.extend(detectors_run.then(|| (tried.clone(), 0))),
+        }
+    }
+
+    /// Each trial may knock the detector out afresh, so the wait must come to outlast any recovery.
+    fn patience(&self, tried: &Slot) -> Duration {
+        let grown = |&(_, in_vain): &(_, u32)| PATIENCE.0.saturating_mul(4_u32.saturating_pow(in_vain));
+        self.suspects.iter().find(|(slot, _)| slot == tried).map_or(Duration::ZERO, grown).min(PATIENCE.1)
+    }
+
     fn displace(&mut self, tried: &Slot, kept: &[Slot]) {
         // A boat that has fallen past all its slots has found only the package or its own file good.
         let has_fallen = kept.iter().all(|slot| slot.kind != tried.kind);
@@ -77,6 +94,20 @@ mod tests {
     use driftnet_launcher::Kind;
 
     use super::*;
+
+    #[test]
+    fn the_wait_for_a_detector_comes_to_outlast_a_recovery_of_two_hours() {
+        let [wedging, mend] = ["2", "3"].map(|name| Slot { kind: Kind::Config, name: name.into() });
+        let (mut saved, mut is_back) = (Saved::default(), true);
+        let counted = [(); 5].map(|()| {
+            saved.suspect(&wedging, is_back);
+            is_back = saved.patience(&wedging) >= Duration::from_secs(7200);
+            is_back
+        });
+        assert_eq!(counted, [false, false, true, true, true]);
+        saved.suspect(&mend, false);
+        assert_eq!(saved.patience(&mend), Duration::ZERO);
+    }
 
     #[test]
     fn a_slot_that_was_left_is_never_among_the_displaced() {

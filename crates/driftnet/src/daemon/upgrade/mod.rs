@@ -291,9 +291,8 @@ impl Upgrader {
     /// does, the trial counts. A reboot ends the wait.
     fn awaits_recovery(&self, now: Time, node: &Node, slot: &Slot) -> bool {
         self.failed_for_a_detector(slot)
-            && self.history.as_ref().is_some_and(|it| it.was_tried_in_health(slot))
+            && self.history.as_ref().is_some_and(|it| now < Time(0) + it.patience(slot))
             && self.launcher.as_ref().is_some_and(|it| it.briefing.is_planned)
-            && now < Time(0) + LONGEST_REST
             && !self.detectors.all_run(node)
     }
 
