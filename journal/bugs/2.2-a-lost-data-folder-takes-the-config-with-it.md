@@ -14,5 +14,7 @@ remove `data/slots.json` from a folder that still has the release remains the wa
 
 **Cost.** A few kilobytes in the second place.
 
-**What is left.** It needs the new package. The program is not copied, since it is hundreds of times the size of a
-boat's second place. The boat runs the packaged one until it has fetched its own again.
+**The program too.** At first it was left out, as too large. It is now copied by the same code, to `second/kept/`, if four
+times its size is free. The test is `a_program_whose_data_folder_is_lost`. Each copy is read once a minute.
+
+**What is left.** It needs the new package, and a second place with that room.

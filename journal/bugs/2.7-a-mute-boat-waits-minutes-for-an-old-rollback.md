@@ -14,5 +14,8 @@ one.
 
 **Cost.** From the second rollback on, 75 to 400 bytes in each hello, and one more signature at shore for each rollback.
 
-**What is left.** Tracks take turns. A mute boat that missed a rotation must still overhear that first. A rollback that
+**Several tracks.** At first they took turns, so one hello was not enough. A hello now has every summary that fits in 420
+bytes, which is about five. The test is `or_from_one_whose_other_tracks_have_rollbacks_too`.
+
+**What is left.** Each of these lacks a signature that the boat could verify, or a sender. A mute boat that missed a rotation must still overhear that first. A rollback that
 no shore has heard is in no summary, and a station on 0.2.0 passes none on.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [14.2](14.2-a-boat-that-lost-its-label-is-dropped.md): a boat samples and reports every model that it has.
 
-**Test.** The check's own script passes. The project tests the reports of such a boat, and does not yet test its trials.
+**Test.** `a_boat_that_has_lost_a_detectors_label_passes_its_trials`.

@@ -9,20 +9,6 @@ from harness.outcome import demand
 from harness.setting import CONTROL, FLEET, TOP
 
 
-def test_a_refused_new_track_leaves_a_signed_bundle():
-    """A `new-track` that exits with 1 on a full disk must leave no bundle that shore would take.
-
-    In the control the disk has room."""
-    fleet("auk")
-    full_disk = [] if CONTROL else ["-e", "inject=rename,renameat,renameat2:error=ENOSPC"]
-    strace = ["strace", "-o", os.devnull, "-P", FLEET / "amendments", *full_disk]
-    words = ["new-track", "sorter", "--fleet", FLEET, "--model", model("sorter"), "--own-key"]
-    made = run(*words, at=".", under=strace)
-    assert CONTROL or made.code != 0, "the fault had no effect"
-    is_taken = run("import", FLEET / "sorter.track").code == 0
-    demand(made.code != 1 or not is_taken, f"exit {made.code}; shore takes the bundle: {is_taken}")
-
-
 def test_a_repeated_enrol_doubles_the_fleet():
     """`enrol --count 3` that fails at its last sync, and is repeated as it says, must make three boats.
 

@@ -32,30 +32,3 @@ def test_a_restart_of_shore_puts_off_the_unreverted_notification():
     is_sent = until(lambda: "unreverted" in notified(), 480)
     assert status()["overview"]["unreverted"], "auk is not listed"
     demand(is_sent, f"within 18 minutes shore sent {notified()}")
-
-
-def test_a_rotation_during_a_trial_pages_no_model():
-    """Shore must not send `no_model` when a key is rotated during a config's trial, and the detector runs on.
-
-    The control rotates nothing."""
-    slow_health = "health_limit = '60s'\nhealth = '[ ! -e slow ] || sleep 35; "
-    watched_fleet("auk", aboard_first=COMPLETE.replace("health = '", slow_health))
-    kill("auk")
-    spawn("auk", [f"{PROGRAM}-launcher", PROGRAM, "boat"])
-    track = ["--track", "driftnet-config"]
-    key = office("new-track", "driftnet-config", "--json").json["key"]
-    must("import", FLEET / "driftnet-config.track")
-    assert until(lambda: loaded("auk"), 60), "auk loaded nothing"
-    (TOP / "change.toml").write_text("[disk]\nscrub_mb_per_s = 6\n")
-    publish(TOP / "change.toml", *track, key=TOP / key)
-    stage_for_all(2, *track)
-    rotate("release")
-    (TOP / "auk/slow").touch()
-    assert until(lambda: '"switching"' in log("auk"), 200), "no trial began"
-    time.sleep(3)
-    if not CONTROL:
-        must("import", FLEET / "amendments")
-    assert until(lambda: status("auk", *track).get("running") == 2, 200), "the trial did not pass"
-    time.sleep(10)
-    assert None not in loads("auk"), "the detector was stopped"
-    demand("no_model" not in notified(), f"shore sent {notified()}")

@@ -11,32 +11,6 @@ from harness.outcome import demand, until
 from harness.setting import CONTROL, FLEET, TOP
 
 
-def test_a_held_boat_stays_on_the_factory_model():
-    """A held boat that has run versions 2 to 5 must end on version 2 when the last three are rolled back.
-
-    The control gives no hold."""
-
-    def release(version):
-        publish(tuned(f"v{version}"))
-        stage_for_all(version)
-        assert until(lambda: loaded("auk") == version, 90), f"auk did not take version {version}"
-
-    def roll_back(version):
-        must("rollback", version)
-        assert until(lambda: loaded("auk") != version, 35), f"auk did not leave version {version}"
-
-    watched_fleet("auk")
-    for version in range(2, 6):
-        release(version)
-    if not CONTROL:
-        must("hold", "6h", "auk", "--wait", "--timeout", "60s")
-    roll_back(5)
-    roll_back(4)
-    time.sleep(30)
-    roll_back(3)
-    demand(until(lambda: loaded("auk") == 2, 75), f"auk loaded {loads('auk')}")
-
-
 def test_a_withdrawn_delta_makes_an_islands_export_unimportable():
     """An island's export must bring its rollback to shore, though it also holds a withdrawn release.
 

@@ -20,7 +20,7 @@ use crate::{
     anchor,
     config::Config,
     deadline_disk::DeadlineDisk,
-    identity, kept_configs,
+    identity, kept_slots,
     lock::Lock,
     notify, owner,
     replica::{Replica, Replicas, last_second::Last},
@@ -87,7 +87,7 @@ impl Data {
     pub fn open_aboard(config: &Config, timeout: Duration) -> Result<Self> {
         let (second, data) = (config.second.clone(), config.data.clone());
         // The launcher has verified the second place's copy, and the boat runs on that whatever becomes of this.
-        let _ = timed::within(RESTORE_TIMEOUT, move || kept_configs::restore(&second, &data));
+        let _ = timed::within(RESTORE_TIMEOUT, move || kept_slots::restore(&second, &data));
         let opened = Self::open_both(config, timeout);
         if opened.is_err()
             && has_lost_its_charter(&config.data)
@@ -193,7 +193,7 @@ pub fn read_second(folder: &Path, timeout: Duration) -> Result<Remembered> {
 
 fn remembered_in(second: &Path) -> Result<Remembered> {
     let mut remembered = Replica::at(second).records()?;
-    remembered.entries.extend(kept_configs::records(second).into_iter().map(Kept::Record));
+    remembered.entries.extend(kept_slots::records(second).into_iter().map(Kept::Record));
     Ok(remembered)
 }
 

@@ -1,6 +1,6 @@
 //! What a store holds when it is opened.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use driftnet_release::{
@@ -58,6 +58,10 @@ pub struct Contents {
     pub short_starts: u32,
     /// The last run was ended to make way for this one, and so did not crash. Only the daemon can know that, and sets it.
     pub is_planned_start: bool,
+    /// The track has no detector that could have outlived the last run, so no version is ever suspected. The daemon sets it.
+    pub is_the_daemons_own: bool,
+    /// How long earlier runs have owed the detector a `stop`, if they noted that. The daemon sets it.
+    pub stop_owed_for: Option<Duration>,
     /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
     pub slowest_load_s: u32,
     /// Every note that was saved and not archived, in no particular order.
@@ -94,6 +98,8 @@ impl Contents {
             latest_summary: None,
             short_starts: 0,
             is_planned_start: false,
+            is_the_daemons_own: false,
+            stop_owed_for: None,
             slowest_load_s: 0,
             notes: Vec::new(),
             from_second: None,
@@ -149,6 +155,8 @@ pub enum Mark {
     PassedOver(u8),
     /// The version has loaded, and the boat fell past it only because it was damaged. A restart begins with it if it is sound.
     LeftDamaged,
+    /// The version has loaded, and was removed only because newer ones took its place among the fallbacks.
+    Displaced,
 }
 
 impl Mark {

@@ -13,6 +13,7 @@ use crate::{
     config::Config,
     control::Client,
     data::{SECOND_IS_UNREAD, of_track, read_second},
+    no_model,
     unsaved::Unsaved,
 };
 
@@ -28,6 +29,10 @@ pub fn run(config: &Config, format: Format) -> Result<()> {
         Some(version) => version,
         None => verify(config, daemon.as_ref())?,
     };
+    ensure!(
+        version != Version::FACTORY || !no_model::is_in(&config.current()),
+        "this boat has no model on the track"
+    );
     format.tell(json!({ "current": version }), format_args!("The detector may start on version {version}."))
 }
 

@@ -22,7 +22,7 @@ use super::{
     terminal::busy,
 };
 use crate::{
-    BundleWriter,
+    BundleWriter, Unfinished,
     config::{self, Config},
     files, identity,
     keys::{NewReleaseKey, UsedKeys},
@@ -36,7 +36,8 @@ pub struct NewTrack {
     /// The folder that `new-fleet` made
     #[arg(long, value_name = "FOLDER")]
     fleet: PathBuf,
-    /// The track's version 1, which its boats run at once and keep for good: a file or a folder
+    /// A file or folder that the track's boats run at once as version 1, with no rollout [default: no model, until
+    /// you roll out version 2]
     #[arg(long, value_name = "PATH")]
     model: Option<PathBuf>,
     #[command(flatten)]
@@ -57,14 +58,25 @@ pub struct NewTrack {
 impl NewTrack {
     pub fn run(self, format: Format) -> Result<()> {
         let (track, boats, mut fleet) = (self.name, Selection::from(self.boats), Fleet::open(&self.fleet)?);
+        let (is_own, scratch) = (own_tracks::kind_of(track).is_some(), tempfile::tempdir()?);
+        let is_empty = self.model.is_none() && !is_own;
+        let model = NewModel::open(&first_version(track, self.model, scratch.path())?)?;
+        if let Some(founding) = fleet.trust().founding(track)
+            && founding.boats == boats
+            && founding.delta.is_some()
+            && !fleet.bundle_of(track).try_exists()?
+            && model.is(founding.factory)?
+            && let packed = pack_whole(&model, self.config.clone(), &fleet)?
+            && founding.delta.as_ref() == Some(&packed.delta)
+        {
+            return finish(&fleet, track, Some(packed), None, is_empty, format);
+        }
         check_room(&fleet, track)?;
         check_labels(&mut fleet, &boats)?;
         let choice = self.outside.choice();
         let new_key = || choice.key::<role::Release>(&fleet.folder, &mut UsedKeys::of(fleet.trust()));
-        let (is_own, scratch) = (own_tracks::kind_of(track).is_some(), tempfile::tempdir()?);
         // Code needs more trust than a model, so the key that signs models must not be able to sign it.
         let own_key = (self.own_key || is_own || choice.is_outside()).then(new_key).transpose()?;
-        let model = NewModel::open(&first_version(track, self.model, scratch.path())?)?;
         model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
         let packed = fleet.has_stations()?.then(|| pack_whole(&model, self.config, &fleet)).transpose()?;
@@ -77,30 +89,55 @@ impl NewTrack {
         let (key, key_file) =
             (own_key.map(|key| key.public()), key_file.map(|file| file.display().to_string()));
         let delta = packed.as_ref().map(|packed| packed.delta.clone());
-        let record = fleet.declare(Subject::Track(Founding { track, boats, key, factory, delta }))?;
+        fleet.declare(Subject::Track(Founding { track, boats, key, factory, delta }))?;
         fleet.keep_factory(track, &model.files)?;
-        let mut lines = vec![format!("Added the track {track}.")];
-        lines.extend(key_file.as_ref().map(|file| format!("Its release key is {file}.")));
-        let file = packed.is_some().then(|| fleet.bundle_of(track));
-        if let Some((packed, file)) = packed.zip(file.as_ref()) {
-            let factory = fleet.trust().factory_of(track).context("the track was declared")?;
-            files::replace_with(file, files::SECRET, |out| {
-                let mut bundle = BundleWriter::new(out, fleet.ledgers.main())?;
-                bundle.delta(&record, packed.chunks(factory))?;
-                Ok(bundle.finish().map(drop)?)
-            })?;
-            lines.push(format!("It takes effect with `driftnet import {}`, at any station.", file.display()));
-        }
-        fleet.save()?;
-        let bundle = file.map(|file| file.display().to_string());
-        format.tell(json!({ "track": track, "key": key_file, "bundle": bundle }), lines.join("\n"))
+        finish(&fleet, track, packed, key_file, is_empty, format)
     }
 }
 
-/// Version 1 of Driftnet's own tracks stands for what each boat has already, so its one file is only a placeholder.
+/// The bundle comes last, so that no declaration gets out that the fleet's folder lacks. A repeat of the command makes a
+/// bundle that is missing.
+fn finish(
+    fleet: &Fleet,
+    track: TrackName,
+    packed: Option<NewDelta>,
+    key_file: Option<String>,
+    is_empty: bool,
+    format: Format,
+) -> Result<()> {
+    fleet.save()?;
+    let mut lines = vec![format!("Added the track {track}.")];
+    lines.extend(is_empty.then(|| "Its boats run no model until you publish and roll out version 2.".into()));
+    lines.extend(key_file.as_ref().map(|file| format!("Its release key is {file}.")));
+    let bundle = packed.map(|packed| write_bundle(fleet, track, &packed)).transpose().map_err(|error| {
+        Unfinished(format!("{} But {error:#}; repeat the command to make that file", lines.join(" ")))
+    })?;
+    lines.extend(
+        bundle.as_ref().map(|it| format!("It takes effect with `driftnet import {it}`, at any station.")),
+    );
+    format.tell(json!({ "track": track, "key": key_file, "bundle": bundle }), lines.join("\n"))
+}
+
+/// Returns the file's path.
+fn write_bundle(fleet: &Fleet, track: TrackName, packed: &NewDelta) -> Result<String> {
+    let (file, factory) = (fleet.bundle_of(track), fleet.ledgers.of(track)?.factory());
+    let record = fleet.ledgers.records().find(|it| it.content.release() == Some(factory));
+    let record = record.context("the track was declared")?;
+    files::replace_with(&file, files::SECRET, |out| {
+        let mut bundle = BundleWriter::new(out, fleet.ledgers.main())?;
+        bundle.delta(record, packed.chunks(factory))?;
+        Ok(bundle.finish().map(drop)?)
+    })?;
+    Ok(file.display().to_string())
+}
+
+/// Version 1 of Driftnet's own tracks stands for what each boat has already, so its one file is only a placeholder. So is
+/// that of a track with [no model](crate::no_model).
 fn first_version(track: TrackName, model: Option<PathBuf>, scratch: &Path) -> Result<PathBuf> {
     if own_tracks::kind_of(track).is_none() {
-        return model.context("name the track's first version with --model");
+        let blank = MemoryModel::blank();
+        let write_blank = || fs::write(scratch.join(&blank.files[0].path), &blank.blocks[0]);
+        return Ok(model.map_or_else(|| write_blank().map(|()| scratch.to_owned()), Ok)?);
     }
     ensure!(model.is_none(), "version 1 of {track} is what is installed on each boat; leave out --model");
     fs::write(

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use driftnet_node::Ledger;
-use driftnet_release::{BLOCK_SIZE, Model, ModelFile, ModelSource, Version, places};
+use driftnet_release::{BLOCK_SIZE, MemoryModel, Model, ModelFile, ModelSource, Version, places};
 use serde::Serialize;
 
 use super::{
@@ -56,7 +56,8 @@ impl Listing {
             };
             lines.push(line(file, change));
         }
-        earlier.retain(|path, _| *path != crate::own_tracks::PLACEHOLDER);
+        let is_blank = base.files() == MemoryModel::blank().files;
+        earlier.retain(|path, _| !is_blank && *path != crate::own_tracks::PLACEHOLDER);
         lines.extend(earlier.into_values().map(|(file, _)| line(file, Change::Missing)));
         lines.sort_by_key(|line| line.change);
         Ok(Self(lines))

@@ -21,7 +21,7 @@ use crate::{
     config::Config,
     data,
     identity::Nameplate,
-    kept_configs::{self, open_intact},
+    kept_slots::{self, open_intact},
     own_tracks,
     replica::Replica,
     timed,
@@ -75,7 +75,7 @@ pub fn verify(config: &Config, name: &str) -> Result<PathBuf> {
 
     let open = |folder: PathBuf| open_intact(&folder, release).map(|files| (folder, files));
     let (folder, files) = open(config.data.join(version_folder(release)))
-        .or_else(|error| open(kept_configs::folder_of(&config.second, release)).map_err(|_| error))?;
+        .or_else(|error| open(kept_slots::folder_of(&config.second, release)).map_err(|_| error))?;
     let wanted = (slot.kind == Kind::Program).then(own_tracks::program_for_this_boat);
     let file = files.files().iter().find(|file| wanted.as_ref().is_none_or(|wanted| file.path == *wanted));
     let file = file.with_context(|| format!("the release has no {}", wanted.unwrap_or_default()))?;

@@ -184,6 +184,7 @@ fn start(
     last_config::keep(config, charter.to_vec())?;
 
     let upgrader = Upgrader::new(launcher.cloned(), config, id, &mut contents)?;
+    stop_deadline::recall(config, &mut contents)?;
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);

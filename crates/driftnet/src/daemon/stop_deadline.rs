@@ -16,7 +16,7 @@ use std::{
 use anyhow::Result;
 use driftnet_node::{LOADED_BY, Node, STOP_AFTER};
 use driftnet_release::TrackName;
-use driftnet_store::of_track;
+use driftnet_store::{Contents, of_track};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -191,4 +191,19 @@ pub fn left_owed(
             |track| Some((track, noted(replica, &of_track(FILE, track)).ok()??.saturating_add(STOP_AFTER)));
         tracks.into_iter().filter_map(due).collect()
     }))
+}
+
+/// Tells the node what earlier runs have spent of a revert, so that it need not stop a fallback that may have loaded.
+pub fn recall(config: &Config, contents: &mut Contents) -> io::Result<()> {
+    contents.tracks.iter_mut().try_for_each(|track| recall(config, track))?;
+    if contents.detector_may_have.iter().any(|release| contents.must_not_run(release)) {
+        let notes = left_owed(config, vec![contents.factory.track()])?;
+        let answers = [(); 2].map(|()| notes.recv_timeout(timers::STOP_NOTE_READ_TIMEOUT));
+        // A place that has not answered may have the earlier note.
+        if let [Ok(one), Ok(other)] = answers {
+            let due = one.into_iter().chain(other).map(|(_, due)| due).min();
+            contents.stop_owed_for = due.map(|due| (since_boot() + STOP_AFTER).saturating_sub(due));
+        }
+    }
+    Ok(())
 }

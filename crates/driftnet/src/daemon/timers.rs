@@ -21,6 +21,8 @@ pub const DATA_FOLDER_POLL: Duration = Duration::from_millis(100);
 pub const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A place that has not taken the note of when `stop` is due by this time counts as hung.
 pub const STOP_NOTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a start in mid-revert waits for each place's note. Without them it runs `stop` at once.
+pub const STOP_NOTE_READ_TIMEOUT: Duration = Duration::from_millis(100);
 /// A deputy is replaced if it would run `stop` more than this late.
 pub const DEPUTY_TOLERANCE: Duration = Duration::from_secs(1);
 /// The longest that a start waits to read the record of the detectors, or a load to save it.

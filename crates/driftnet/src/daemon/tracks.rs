@@ -14,7 +14,7 @@ use super::{
     stop_deadline::StopDeadline,
     upgrade::Handover,
 };
-use crate::{config::Config, supervisor::Failure};
+use crate::{config::Config, no_model, supervisor::Failure};
 
 pub struct Tracks {
     all: BTreeMap<TrackName, TrackThreads>,
@@ -35,6 +35,8 @@ pub struct TrackThreads {
     pub detector: HookRunner,
     /// Runs the `health` command, which must never stand in a revert's way.
     sampler: HookRunner,
+    /// The load of [no model](no_model), while `stop` runs in its place.
+    unloading: Option<Hook>,
     symptoms: Symptoms,
     pub stop_deadline: StopDeadline,
 }
@@ -94,6 +96,7 @@ impl TrackSetup {
                 Role::Boat => Symptoms::start(config, self.is_planned_start, post.clone())?,
                 Role::Shore => Symptoms::default(),
             },
+            unloading: None,
             detector: HookRunner::new(config, station, record, post.clone())?,
             sampler: HookRunner::new(config, station, record, post.clone())?,
         })
@@ -117,14 +120,21 @@ impl TrackThreads {
         call: DetectorCall,
     ) {
         self.recall_commands(node, call.track);
+        let unloads = call.hook.loads()
+            && self.detector.commands().activate.is_some()
+            && no_model::is_meant_by(node, call.track, call.version);
+        self.unloading = unloads.then_some(call.hook);
+        let hook = if unloads { Hook::Stop } else { call.hook };
         if let Some(handover) = handover
             && handover.skips(&call, self.detector.commands())
         {
             let track = call.track;
-            self.detector.take_charge();
+            if !unloads {
+                self.detector.take_charge();
+            }
             self.answer(now, node, call, None);
             node.resume_silence(track, handover.silence(track));
-        } else if let Some(answer) = self.detector.start(call.clone()) {
+        } else if let Some(answer) = self.detector.start(DetectorCall { hook, ..call.clone() }) {
             node.handle_detector(now, call.track, call.hook, answer);
             let failure = (answer != Answer::Passed)
                 .then(|| "it is not set, or could not be started".to_owned().into());
@@ -149,7 +159,9 @@ impl TrackThreads {
     }
 
     pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
-        if self.sampler.start(call.clone()).is_some() {
+        if no_model::is_meant_by(node, call.track, call.version) {
+            node.handle_no_sample(now, call.track);
+        } else if self.sampler.start(call.clone()).is_some() {
             node.handle_unrunnable_sample(now, call.track);
             let failure = "it could not be started".to_owned().into();
             self.note(call, Some(failure));
@@ -168,7 +180,7 @@ impl TrackThreads {
             }
             failure
         } else if let Some(answer) = self.detector.finish(&exit) {
-            node.handle_detector(now, call.track, call.hook, answer);
+            node.handle_detector(now, call.track, self.unloading.unwrap_or(call.hook), answer);
             exit.result.err()
         } else {
             return;

@@ -2,12 +2,13 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    process::Command,
 };
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harbour::{Harbour, noise};
+use crate::harbour::{DRIFTNET, Harbour, noise};
 
 /// Auk, which is next to shore, only relays the track. Brant runs it.
 const BOATS: [&str; 2] = ["auk", "brant"];
@@ -104,6 +105,44 @@ fn a_track_that_is_added_at_sea_has_its_own_versions_and_rollbacks() {
     harbour.ok("label auk --add gpu --fleet fleet");
     harbour.at_shore("import fleet/amendments");
     harbour.wait_sorting("auk", 3);
+}
+
+#[test]
+fn a_track_with_no_model_runs_its_first_only_under_a_stage_and_stops_it_at_a_rollback() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", HOOKS);
+    harbour.start_all();
+    harbour.ok("new-track sorter --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    let has_none = || {
+        harbour.wait_until("it has none", || harbour.status("auk")["tracks"]["sorter"]["running"] == 1);
+        harbour.refused("guard --track sorter --config auk/driftnet.toml", &["no model"]);
+    };
+    has_none();
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("auk", 2);
+    harbour.ok("guard --track sorter --config auk/driftnet.toml");
+    harbour.on_sorter("rollback 2");
+    has_none();
+    let loads = harbour.read("auk/loads");
+    assert_eq!(loads.trim_start_matches("stop sorter\n"), "sorter 2 s2\nstop sorter\n");
+}
+
+#[test]
+fn a_new_track_that_fails_leaves_no_bundle_and_can_be_repeated() {
+    let harbour = Harbour::running(&["auk"]);
+    for (track, file, is_refused) in [("sorter", "amendments", true), ("porter", "porter.track", false)] {
+        let line = format!("new-track {track} --fleet fleet --model model1 --own-key");
+        let mut full = Command::new("strace");
+        full.args(["-o", "/dev/null", "-e", "inject=rename,renameat,renameat2:error=ENOSPC", "-P"]);
+        full.arg(harbour.path("fleet").join(file)).arg(DRIFTNET);
+        let failed = harbour.run_with(full, &line).status;
+        assert!(!failed.success() && (failed.code() == Some(1)) == is_refused, "{failed}");
+        assert!(!harbour.path(format!("fleet/{track}.track")).exists());
+        harbour.ok(&line);
+        harbour.at_shore(&format!("import fleet/{track}.track"));
+        harbour.refused(&line, &["already"]);
+    }
 }
 
 #[test]

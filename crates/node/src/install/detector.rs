@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use driftnet_base::Time;
 use driftnet_release::{Release, Version};
-use driftnet_store::{current_link, version_folder};
+use driftnet_store::{Contents, current_link, version_folder};
 
 use super::{
     Installed,
     holdings::Holdings,
+    timers::STOP_AFTER,
     watchdog::{Stop, Watchdog},
 };
 use crate::{
@@ -55,20 +56,21 @@ impl Detector {
         ledger: &Ledger,
         installed: &Installed,
         may_have: Vec<Release>,
-        current: Option<Release>,
+        contents: &Contents,
     ) -> Self {
         let may_have = Holdings::of(may_have);
         let last_known_good = installed.last_known_good(ledger).unwrap_or(ledger.factory()).clone();
-        let on_fallback = current.filter(|it| *it == last_known_good).map(|it| it.version);
+        let on_fallback =
+            contents.current_fallback.as_ref().filter(|it| **it == last_known_good).map(|it| it.version);
         let mut detector = Self { current: may_have.clone(), may_have, ..Self::default() };
         detector.notice(now, ledger, installed);
         let was_reverting = detector.is_reverting();
         detector.inherited = Some(Inherited { last_known_good, was_reverting, suspect: None });
         // A rolled-back version stays installed until the detector is rid of it. So if there is one, a revert was cut
-        // short, and nobody knows how much of its time is left. But one that is older than the fallback in `current`
-        // was most likely only about to be cleared away. Otherwise `resume_suspicion` brings the time that was spent.
+        // short, and without a note nobody knows how much of its time is left. But one that is older than the fallback in
+        // `current` was most likely only about to be cleared away. Otherwise `resume_suspicion` brings the time that was spent.
         if detector.reverts_from >= on_fallback {
-            detector.watchdog.stop_now(now);
+            detector.watchdog.resume(contents.stop_owed_for.unwrap_or(STOP_AFTER));
         }
         detector
     }

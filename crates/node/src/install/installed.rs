@@ -11,7 +11,9 @@ use driftnet_base::Time;
 use driftnet_release::{BoatId, Release, ReleaseId, RetryOrder, Stage, Version};
 use driftnet_store::{Contents, Job, Mark};
 
+use super::is_at_hand;
 use crate::{
+    chunks::ChunkTable,
     ledger::Ledger,
     output::{Event, Outputs},
 };
@@ -33,6 +35,8 @@ pub(crate) struct Installed {
     order_in_hand: Option<RetryOrder>,
     /// How many earlier runs of the daemon ended while the detector had this version.
     tried: BTreeMap<ReleaseId, u8>,
+    /// The versions that have loaded here, and whose places among the fallbacks newer ones took.
+    displaced: BTreeSet<ReleaseId>,
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
     /// The version that a hold is keeping the boat on.
@@ -336,10 +340,12 @@ impl Installed {
             Mark::FailedAfter(order) => _ = self.failed.insert(release.id(), failed(Some(order))),
             Mark::Tried(times) | Mark::PassedOver(times) => _ = self.tried.insert(release.id(), times),
             Mark::LeftDamaged => {}
+            Mark::Displaced => _ = self.displaced.insert(release.id()),
             // The detector works, so any version up to this one that it refused is worth falling back to again.
             Mark::Loaded => {
                 self.failed.remove(&release.id());
                 self.tried.remove(&release.id());
+                self.displaced.remove(&release.id());
                 self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = None)
             }
         }
@@ -433,6 +439,8 @@ impl Installed {
         }
         let spare;
         (self.built, spare) = mem::take(&mut self.built).into_iter().partition(|(key, _)| kept.contains(key));
+        let displaced = spare.values().filter(|built| built.loaded && !ledger.is_rolled_back(&built.release));
+        let displaced = Vec::from_iter(displaced.map(|built| built.release.clone()));
         let built = spare.into_values().map(|built| built.release);
         // A boat that only relays a track may have begun its factory version for a neighbour, and that stays too.
         let is_abandoned = |release: &mut Release| !release.is_factory() && !ingredients.contains(release);
@@ -440,12 +448,38 @@ impl Installed {
             out.job(Job::RemoveVersion(release));
             self.removing += 1;
         }
+        for release in displaced {
+            self.displaced.insert(release.id());
+            self.save(out, &release, Mark::Displaced);
+        }
+    }
+
+    pub fn is_displaced(&self, release: &Release) -> bool {
+        self.displaced.contains(&release.id())
+    }
+
+    /// Once one more rollback would leave only the factory version, the newest displaced one is a fallback again. It counts
+    /// as damaged until it is rebuilt. A boat fetches nothing for this, or each rollback could cost the fleet a download.
+    pub fn recall_displaced(&mut self, ledger: &Ledger, table: &ChunkTable) {
+        let left = self.fallbacks(ledger).filter(|built| !built.release.is_factory()).count();
+        if !self.displaced.is_empty()
+            && left < self.kept.min(2)
+            && self.built.len() < self.capacity()
+            && let Some(release) = ledger.live().find(|release| self.is_displaced(release))
+            && is_at_hand(release, ledger, self, table)
+        {
+            self.displaced.remove(&release.id());
+            self.unfinished.retain(|other| other != release);
+            let absent = || Built { damaged: true, ..Built::new(release, None) };
+            self.built.entry(key(release)).or_insert_with(absent).loaded = true;
+        }
     }
 
     pub fn forget_all_but(&mut self, known: &[Release]) {
         let is_known = |id: &ReleaseId| known.iter().any(|release| release.id() == *id);
         self.failed.retain(|id, _| is_known(id));
         self.orders.retain(|id, _| is_known(id));
+        self.displaced.retain(is_known);
         self.tried.retain(|id, _| is_known(id));
     }
 

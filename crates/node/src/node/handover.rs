@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::UNREACHABLE;
-use driftnet_release::TrackName;
+use driftnet_release::{BoatId, TrackName, Version};
 use driftnet_store::Kept;
 
 use super::Node;
@@ -13,6 +13,32 @@ impl Node {
     /// `None` if no neighbour claims to have a way. Only [`has_answer`](Self::has_answer) is proof of one.
     pub fn hops_to_shore(&self) -> Option<u8> {
         Some(self.router.relay.hops(&self.link)).filter(|&hops| hops < UNREACHABLE)
+    }
+
+    /// The neighbours that may reach shore only through this boat. A gateway that has none names every neighbour that has a
+    /// way to shore, since an answer over its uplink says nothing of its radio.
+    pub fn dependants(&self) -> Vec<BoatId> {
+        let neighbours = &self.link.neighbours;
+        let from = |least| {
+            let in_contact = neighbours.iter().filter(|(_, it)| (least..UNREACHABLE).contains(&it.hops));
+            Vec::from_iter(in_contact.map(|(boat, _)| boat))
+        };
+        let behind = from(neighbours.hops() + 1);
+        if behind.is_empty() && self.router.relay.is_home { from(0) } else { behind }
+    }
+
+    /// Begins to wait until one of these neighbours is heard to hold the latest list that this boat has from shore.
+    pub fn await_any_of(&mut self, neighbours: Vec<BoatId>) {
+        self.router.awaited = neighbours;
+    }
+
+    pub fn awaits_a_neighbour(&self) -> bool {
+        !self.router.awaited.is_empty()
+    }
+
+    /// What the track's detector has confirmed, unless it has stopped giving scores.
+    pub fn running_on(&self, track: TrackName) -> Option<Version> {
+        self.track(track).running(self.link.now)
     }
 
     /// Brings forward the next hello, which tells the neighbours of this boat's way to shore.

@@ -8,7 +8,7 @@ use driftnet_release::{Hash, verdict};
 use driftnet_store::{Contents, Job};
 use serde::{Deserialize, Serialize};
 
-use super::{timers::SAVE_RETRY_DELAY, turns::Waited};
+use super::{crashes::CrashTest, timers::SAVE_RETRY_DELAY, turns::Waited};
 use crate::{install::Installed, ledger::Ledger, output::Outputs};
 
 /// The first byte of the file. A hash of the rest follows it.
@@ -21,6 +21,8 @@ pub(super) struct Saved {
     pub logbook: verdict::Saved,
     pub trials: verdict::Trials,
     pub waited: Waited,
+    #[serde(skip)]
+    pub crash_test: Option<CrashTest>,
 }
 
 impl Saved {
@@ -37,15 +39,17 @@ impl Saved {
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        saved.logbook.ran_before = postcard::from_bytes(rest).unwrap_or_default();
+        let (ran_before, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (saved.logbook.ran_before, saved.crash_test) = (ran_before, postcard::from_bytes(rest).ok());
         (Hash::of(body) == Hash(*hash)).then_some(saved)
     }
 
     /// Version 0.2.0 ignores what follows the fields that it knows.
     fn encode(&self) -> Vec<u8> {
-        let body = match &self.logbook.ran_before[..] {
-            [] => postcard::to_stdvec(self),
-            ran_before => postcard::to_stdvec(&(self, ran_before)),
+        let body = match (&self.logbook.ran_before[..], &self.crash_test) {
+            ([], None) => postcard::to_stdvec(self),
+            (ran_before, None) => postcard::to_stdvec(&(self, ran_before)),
+            (ran_before, Some(crash_test)) => postcard::to_stdvec(&(self, ran_before, crash_test)),
         };
         body.expect("a Vec always has room")
     }

@@ -48,6 +48,7 @@ pub(crate) struct Track {
     /// The boat has never been among those that run the track, so it has no detector to mind. One that has been goes on
     /// obeying the track's rollbacks, whatever its labels say now.
     only_relays: bool,
+    is_the_daemons_own: bool,
     retention: Retention,
     installed: Installed,
     builder: Builder,
@@ -90,8 +91,7 @@ impl Track {
             let last_ran = installed.last_known_good(ledger).map(|release| release.version);
             reporter.count_start(out, contents.short_starts, last_ran);
         }
-        let (may_have, fallback) = (contents.detector_may_have.clone(), contents.current_fallback.clone());
-        let mut activator = Activator::new(now, link.id, ledger, &installed, may_have, fallback);
+        let mut activator = Activator::new(now, link.id, ledger, &installed, contents);
         activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
         activator.resume_starts(contents.short_starts);
         for record in &contents.records {
@@ -102,6 +102,7 @@ impl Track {
         let mut track = Self {
             name: ledger.track(),
             only_relays,
+            is_the_daemons_own: contents.is_the_daemons_own,
             retention,
             installed,
             builder: Builder::new(now, &link.radio),
@@ -218,7 +219,7 @@ impl Track {
 
     /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.
     pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
-        if !self.only_relays {
+        if !(self.only_relays || self.is_the_daemons_own) {
             self.activator.suspect(now, ledger);
         }
     }

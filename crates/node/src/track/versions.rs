@@ -42,6 +42,7 @@ impl Track {
     pub fn review_versions<'a>(&mut self, shared: &mut Shared<'_, 'a>, model_cost: u64) -> Demand<'a> {
         let Self { retention, installed, builder, search, activator, .. } = self;
         let (link, out, ledger, table) = (&mut *shared.link, &mut *shared.out, shared.ledger, &*shared.table);
+        installed.recall_displaced(ledger, table);
         self.retries.review(link.now, out, installed, activator);
         self.monitor.iter_mut().for_each(|monitor| monitor.steer(link.now, ledger, table, installed));
         let inputs = BuildInputs {

@@ -139,7 +139,7 @@ impl Message {
 /// draw a hundred answers, or be its own witness.
 pub(crate) fn repeats_a_kind(messages: &[Message]) -> bool {
     messages.iter().enumerate().any(|(at, message)| {
-        !matches!(message, Message::FloodedReport(_) | Message::Piece(_))
+        !matches!(message, Message::FloodedReport(_) | Message::Piece(_) | Message::Summary(_))
             && messages[..at].iter().any(|earlier| earlier.is_same_kind(message))
     })
 }

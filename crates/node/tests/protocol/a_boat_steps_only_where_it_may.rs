@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use crate::aboard::{Aboard, obeys};
+use crate::bench::FLEET;
 use crate::office::Office;
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, TrackName, Version};
+use driftnet_release::{Part, Stage, TrackName, Version};
 use driftnet_store::Lane;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -217,4 +218,60 @@ fn a_failed_load_goes_back_to_a_version_that_was_repaired_meanwhile() {
     boat.bench.answer(false);
     boat.pass(10, obeys);
     assert!(boat.loads()[0] == 2, "it went back below its last-known-good: {:?}", boat.calls);
+}
+
+#[test]
+fn three_rollbacks_lead_a_held_boat_to_the_version_before_them() {
+    for (apart_s, restarts) in [(30, false), (30, true), (0, false)] {
+        let mut boat = Aboard::on(5);
+        if restarts {
+            boat = boat.restart();
+            boat.pass(30, obeys);
+        }
+        boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, HOUR).unwrap();
+        for version in [5, 4, 3] {
+            boat.roll_back(version);
+            boat.pass(apart_s, obeys);
+        }
+        boat.pass(30 - apart_s, obeys);
+        assert_eq!(boat.has, Some(2));
+        // Three at once leave no time to rebuild it first.
+        assert!(apart_s == 0 || !boat.loads().contains(&1), "{:?}", boat.calls);
+    }
+}
+
+/// The versions that a boat loads in an hour. Every 40 s, `crashes` is given its version and the number of the round.
+fn runs_with_crashes(is_licensed: bool, is_held: bool, crashes: impl Fn(u32, usize) -> bool) -> Vec<u32> {
+    let mut boat = Aboard::on(1);
+    let second = boat.version(2);
+    let mut stage = Stage::for_all(second.release.id(), Version(2), FLEET.trust.epoch());
+    stage.plan.step_back = is_licensed;
+    boat.bench.hear(&second.records[0]);
+    boat.bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+    boat.pass(1, obeys);
+    boat.bench.hear_part(&second, Part::Delta);
+    boat.pass_until(obeys, |boat| boat.says() == Some(2));
+    for round in 0..90 {
+        boat.pass(40, obeys);
+        if crashes(boat.has.unwrap(), round) {
+            boat = boat.restart();
+            boat.bench.node.resume_hold(TrackName::DEFAULT, if is_held { HOUR } else { Duration::ZERO });
+        }
+    }
+    boat.loads()
+}
+
+#[test]
+fn with_a_licence_it_steps_back_from_a_version_that_keeps_crashing_it() {
+    assert_eq!(runs_with_crashes(true, false, |version, _| version == 2), [2, 2, 2, 1, 2, 2, 2, 1]);
+    for (is_licensed, is_held) in [(false, false), (true, true)] {
+        assert!(!runs_with_crashes(is_licensed, is_held, |version, _| version == 2).contains(&1));
+    }
+}
+
+#[test]
+fn but_it_returns_if_those_were_power_cuts() {
+    for cuts in [3, 5, 7, 40] {
+        assert_eq!(runs_with_crashes(true, false, |_, round| round < cuts).last(), Some(&2), "{cuts}");
+    }
 }

@@ -183,6 +183,29 @@ fn or_from_a_station_that_is_in_a_schedule_or_has_restarted() {
 }
 
 #[test]
+fn or_from_one_whose_other_tracks_have_rollbacks_too() {
+    let mut station = summed_up(knowing(Bench::new()));
+    let label: Label = "gpu".parse().unwrap();
+    let others = Selection { only: [label.clone()].into(), ..Selection::default() };
+    station
+        .hear(&Subject::Label { label, boats: BitSet::default() }.sign(&FLEET.root, &FLEET.trust).unwrap());
+    for track in ["sorter", "porter"].map(|name| name.parse().unwrap()) {
+        let factory = FLEET.factory.release.model;
+        let founding = Founding { track, boats: others.clone(), key: None, factory, delta: None };
+        station.hear(&Subject::Track(founding).sign(&FLEET.root, station.node.ledgers().trust()).unwrap());
+        station.pass(1);
+        let trust = station.node.ledgers().trust().clone();
+        let rollback = Rollback { track, version: Version(2), epoch: Epoch::FIRST };
+        station.hear(&rollback.sign(&FLEET.rollout_key, &trust).unwrap());
+        station.pass(1);
+        let summary = station.node.ledger_of(track).summary_due().unwrap().sign(&FLEET.rollout_key, &trust);
+        station.receive(BoatId(2), Body::Messages(vec![Message::Summary(summary.unwrap())]));
+        assert!(station.node.ledger_of(track).summary().is_some());
+    }
+    assert_each_is_enough(hellos(station, 1, 6, |_| {}));
+}
+
+#[test]
 fn a_summary_counts_only_from_the_rollout_key_for_its_own_track_and_spreads_only_with_its_rollbacks() {
     let of = |track| Summary::new(track, (Epoch::FIRST, 1), [Version(2)].into_iter());
     let (mut boat, second) = running();

@@ -127,10 +127,8 @@ fn a_restart_before_a_load_is_confirmed_costs_no_step_back() {
     assert!(!killed_as_it_loads(boat, 2).loads().contains(&1), "it stepped back");
 }
 
-/// 1.12.
 #[test]
-#[should_panic(expected = "a sound detector was stopped")]
-fn nor_a_stop_of_the_fallback() {
+fn such_a_restart_in_a_revert_costs_no_stop_of_the_fallback() {
     let mut boat = Aboard::on(3);
     boat.roll_back(3);
     let calls = killed_as_it_loads(boat, 2).calls;

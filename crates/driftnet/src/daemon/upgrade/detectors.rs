@@ -6,7 +6,7 @@ use driftnet_node::{Activity, Hook, Node};
 use driftnet_release::TrackName;
 
 use super::model_tracks;
-use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput};
+use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput, no_model};
 
 pub struct Detectors {
     /// The tracks that have a `health` command, and have yet to get a value from it.
@@ -30,7 +30,11 @@ impl Detectors {
     pub fn all_run(&self, node: &Node) -> bool {
         model_tracks(node).all(|track| match node.activity(track) {
             Activity::Absent => true,
-            activity => activity == Activity::Running && !self.unscored.contains(&track),
+            Activity::Running => {
+                !self.unscored.contains(&track)
+                    || node.running_on(track).is_some_and(|it| no_model::is_meant_by(node, track, it))
+            }
+            Activity::Changing | Activity::Down => false,
         })
     }
 }

@@ -6,6 +6,7 @@
 use std::{io, time::Duration};
 
 use driftnet_launcher::{Slot, Slots};
+use driftnet_release::BoatId;
 use driftnet_store::{Memo, MemoWriter, Reading};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ struct Saved {
     /// its trials since then that began with a detector down.
     #[serde(default)]
     suspects: Vec<(Slot, u32)>,
+    /// The neighbours that depended on this boat just before the trial that is about to begin.
+    #[serde(default)]
+    dependants: Vec<BoatId>,
 }
 
 impl TrialHistory {
@@ -52,9 +56,19 @@ impl TrialHistory {
         self.saved.patience(slot)
     }
 
+    /// Call at each start, so that a trial for which an older daemon asks finds none from long ago.
+    pub fn take_dependants(&mut self) -> Vec<BoatId> {
+        let dependants = std::mem::take(&mut self.saved.dependants);
+        if !dependants.is_empty() {
+            self.memos.save(FILE, &self.saved);
+        }
+        dependants
+    }
+
     /// Call before asking for a trial that shore has answered for. `kept` has the slots that the launcher will still keep
     /// when it begins.
-    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot], detectors_run: bool) {
+    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot], detectors_run: bool, dependants: Vec<BoatId>) {
+        self.saved.dependants = dependants;
         self.saved.displace(slot, kept);
         self.saved.suspect(slot, detectors_run);
         // The daemon is about to end.

@@ -32,7 +32,7 @@ pub use self::{handover::Handover, launcher::Launcher};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
-    kept_configs::{self, KeptConfig},
+    kept_slots::{self, KeptSlot},
     own_tracks::{kind_of, slot_of, track_of},
     supervisor::Failure,
 };
@@ -52,7 +52,7 @@ pub struct Upgrader {
     displaced: Vec<Release>,
     boat: BoatId,
     /// This, `silence` and `history` are there only under the launcher.
-    kept_configs: Option<Sender<Vec<KeptConfig>>>,
+    kept_slots: Option<Sender<Vec<KeptSlot>>>,
     /// Set until the launcher has kept the slot on trial.
     proof: Option<SlotProof>,
     /// The calls that have yet to be answered.
@@ -91,13 +91,14 @@ impl Upgrader {
             start_from(track, release, |release| among(kept, release));
         }
         let slots = Vec::from_iter(built.iter().filter_map(slot_of));
-        let history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
+        let mut history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
         let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
         let displaced = built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)).collect();
-        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial));
+        let dependants = history.as_mut().map(TrialHistory::take_dependants).unwrap_or_default();
+        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, dependants));
         let charter = contents.trust.bytes().clone();
         Ok(Self {
-            kept_configs: launcher.as_ref().map(|_| kept_configs::keep(config, charter)).transpose()?,
+            kept_slots: launcher.as_ref().map(|_| kept_slots::keep(config, charter)).transpose()?,
             silence: launcher.as_ref().map(|_| ShoreSilence::resume(config)).transpose()?,
             launcher,
             in_slots,
@@ -112,10 +113,9 @@ impl Upgrader {
         })
     }
 
-    /// Has the second place keep a copy of each config that the launcher has kept.
-    fn copy_configs(&self, node: &Node) {
-        let Some((copies, Launcher { briefing, .. })) =
-            self.kept_configs.as_ref().zip(self.launcher.as_ref())
+    /// Has the second place keep a copy of each release that the launcher has kept.
+    fn copy_slots(&self, node: &Node) {
+        let Some((copies, Launcher { briefing, .. })) = self.kept_slots.as_ref().zip(self.launcher.as_ref())
         else {
             return;
         };
@@ -127,9 +127,9 @@ impl Upgrader {
             let stages = records().filter(|it| matches!(&it.content, Content::Stage(it) if it.release == release.id() && it.includes(self.boat)));
             Some((release.clone(), stages.chain([manifest]).map(|record| record.bytes.clone()).collect()))
         };
-        let kept: Option<Vec<_>> = slots.filter(|slot| slot.kind == Kind::Config).map(with_records).collect();
-        // Slots or records that could not be read must not cost the copies.
-        if let Some(kept) = kept.filter(|kept| !kept.is_empty()) {
+        let kept: Option<Vec<_>> = slots.map(with_records).collect();
+        // Records that could not be read must not cost the copies.
+        if let Some(kept) = kept {
             copies.send(kept).expect("a panic ends the daemon");
         }
     }
@@ -137,7 +137,10 @@ impl Upgrader {
     /// Call once the daemon has started. Logs each live release that the boat has gone back from, and has the boat's
     /// reports say why.
     pub fn tell_of_returns(&self, node: &Node, tracks: &mut Tracks) {
-        self.copy_configs(node);
+        // With none, the launcher may only have failed to read its slots.
+        if !self.in_slots.is_empty() {
+            self.copy_slots(node);
+        }
         let Some(Launcher { briefing, .. }) = &self.launcher else { return };
         for release in node.ledgers().iter().flat_map(|ledger| ledger.live()) {
             let left = slot_of(release)
@@ -185,7 +188,7 @@ impl Upgrader {
                 if let Some(Launcher { briefing, .. }) = &mut self.launcher {
                     briefing.launch.trial.iter().for_each(|trial| briefing.slots.keep(&trial.slot));
                 }
-                self.copy_configs(node);
+                self.copy_slots(node);
             }
         }
         self.review(now, node, tracks);
@@ -215,6 +218,7 @@ impl Upgrader {
         for slot in Vec::from_iter(rolled_back.filter_map(|release| slot_of(&release))) {
             self.return_if_need_be(now, node, slot.kind);
             self.forget(now, node, &slot);
+            self.copy_slots(node);
         }
         if let (Some(proof), Some(launcher), false) = (&mut self.proof, &self.launcher, self.is_ending) {
             proof.review(node, launcher, self.detectors.all_run(node));
@@ -347,7 +351,7 @@ impl Upgrader {
         // A trial that follows a look back drops what that left out.
         let mut kept = briefing.slots.kept.clone();
         kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
-        history.note_trial(slot, &kept, self.detectors.all_run(node));
+        history.note_trial(slot, &kept, self.detectors.all_run(node), node.dependants());
     }
 
     /// A trial bars the models, so one that it has kept waiting goes before the slot's next trial.
@@ -417,7 +421,7 @@ fn start_from(track: &mut Contents, running: Release, is_kept: impl Fn(&Release)
         Mark::Failed | Mark::FailedAfter(_) => *release != running,
         _ => release.version < running.version,
     });
-    (track.current_fallback, track.is_unsettled) = (None, false);
+    (track.current_fallback, track.is_the_daemons_own) = (None, true);
     track.detector_may_have.clear();
     if track.built.contains(&running) {
         track.marks.push((running.clone(), Mark::Loaded));

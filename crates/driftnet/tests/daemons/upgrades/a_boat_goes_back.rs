@@ -150,6 +150,17 @@ fn from_a_program_that_hears_shore_but_whose_reports_shore_cannot_verify() {
 }
 
 #[test]
+fn from_a_config_with_which_it_reaches_shore_and_not_the_boat_behind_it() {
+    let harbour = Harbour::launched(&BOATS);
+    harbour.ok(&format!("hold 1h --track {CONFIG} --config brant/driftnet.toml"));
+    harbour.publish_config(2, &format!("radio.neighbours = ['{}']", harbour.address("shore")));
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_for("auk", "switching", 2);
+    harbour.wait_for("auk", "went_back", 2);
+    assert_eq!(harbour.events("auk", "went_back")[0]["reason"], "the boat relayed nothing");
+}
+
+#[test]
 fn from_a_config_that_breaks_one_of_the_detectors_commands() {
     let cases = [
         ("activate = 'echo no GPU; false'", "no GPU", "1\n1\n"),

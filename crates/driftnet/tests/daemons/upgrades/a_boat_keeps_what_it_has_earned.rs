@@ -29,15 +29,19 @@ impl Harbour {
     fn with_a_kept_config() -> Self {
         let mut harbour = Self::launched(&["auk"]);
         harbour.keep_config(2);
-        harbour.wait_until("the second place has its copy", || {
-            fs::read_dir(harbour.path("auk/second/configs"))
+        harbour.stop_once_copied();
+        harbour
+    }
+
+    fn stop_once_copied(&mut self) {
+        self.wait_until("the second place has its copy", || {
+            fs::read_dir(self.path("auk/second/kept"))
                 .into_iter()
                 .flatten()
                 .flatten()
                 .any(|it| it.path().extension().is_some_and(|it| it == "records"))
         });
-        ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
-        harbour
+        ["shore", "auk"].into_iter().for_each(|station| _ = self.stop(station, Signal::TERM));
     }
 }
 
@@ -69,6 +73,56 @@ fn a_config_whose_data_folder_is_lost_unless_the_operator_removes_the_slots() {
         !harbour.read("auk/second/slots.json").contains(CONFIG)
     });
     assert_ne!(harbour.status_on("auk", CONFIG)["running"], 2);
+}
+
+#[test]
+fn a_program_whose_data_folder_is_lost() {
+    let mut harbour = Harbour::launched(&["auk"]);
+    harbour.publish_script(2, "");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_on("auk", PROGRAM, 2);
+    harbour.stop_once_copied();
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    fs::create_dir(harbour.path("auk/data")).unwrap();
+    fs::remove_file(harbour.path("auk/starts")).unwrap();
+    harbour.start_with("auk", launcher());
+    assert!(harbour.read("auk/starts").starts_with("2\n"));
+    harbour.wait_on("auk", PROGRAM, 2);
+}
+
+#[test]
+fn a_boat_that_has_lost_a_detectors_label_passes_its_trials() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    let sorter =
+        "[tracks.sorter]\nactivate = 'true'\nstop = 'true'\nhealth = 'echo 0.9'\nhealth_every = '1s'";
+    harbour.configure("auk", &format!("{DETECTOR}{sorter}"));
+    let harbour = harbour.launch(&["auk"]);
+    harbour.ok("label auk --add gpu --fleet fleet");
+    harbour.ok("new-track sorter --model model1/name --only gpu --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    harbour.wait_on("auk", "sorter", 1);
+    let heard = || harbour.events("auk", "heard_declaration").len();
+    let before = heard();
+    harbour.ok("label auk --remove gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_until("the boat has lost the label", || heard() > before);
+    harbour.keep_config(2);
+}
+
+#[test]
+fn a_rotation_during_a_trial_stops_nothing() {
+    let harbour = Harbour::launched(&["auk"]);
+    harbour.publish_config(2, "detector.health = 'touch on-trial; [ -e warm ] && echo 0.9'");
+    harbour.stage_on(CONFIG, 2);
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate release --fleet fleet --records records");
+    harbour.wait_until("the trial begins", || harbour.path("auk/on-trial").exists());
+    harbour.at_shore("import fleet/amendments");
+    thread::sleep(Duration::from_secs(35));
+    fs::write(harbour.path("auk/warm"), "").unwrap();
+    harbour.wait_on("auk", CONFIG, 2);
+    assert!(!harbour.events("auk", "heard_amendment").is_empty());
+    assert!(harbour.events("auk", "nothing_to_run").is_empty());
 }
 
 #[test]

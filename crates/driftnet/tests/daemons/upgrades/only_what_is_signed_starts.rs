@@ -39,6 +39,8 @@ fn a_slot_that_was_altered_is_passed_over_until_it_is_repaired() {
     let program = harbour.path(format!("auk/data/current@driftnet/driftnet-{ARCH}"));
     assert!(Command::new("chmod").arg("u+w").arg(&program).status().unwrap().success());
     write_executable(&program, FORGERY);
+    // With a sound copy in the second place, the launcher would start that.
+    _ = fs::remove_dir_all(harbour.path("auk/second/kept"));
     harbour.start_with("auk", launcher());
     assert_eq!(harbour.read("auk/starts"), "");
     harbour.wait_on("auk", PROGRAM, 2);

@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 
 use driftnet_base::Time;
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
-use driftnet_store::{Job, JobError};
+use driftnet_store::{Contents, Job, JobError};
 
 pub(crate) use self::waits::SUSPICIOUS_TRIES;
 use self::{
@@ -104,19 +104,12 @@ enum LoadState {
 }
 
 impl Activator {
-    pub fn new(
-        now: Time,
-        boat: BoatId,
-        ledger: &Ledger,
-        installed: &Installed,
-        may_have: Vec<Release>,
-        current: Option<Release>,
-    ) -> Self {
+    pub fn new(now: Time, boat: BoatId, ledger: &Ledger, installed: &Installed, contents: &Contents) -> Self {
         // Shore keeps models, but has no detector that could have one.
-        let may_have = if boat.is_shore() { Vec::new() } else { may_have };
+        let may_have = if boat.is_shore() { Vec::new() } else { contents.detector_may_have.clone() };
         Self {
             boat,
-            detector: Detector::new(now, ledger, installed, may_have, current),
+            detector: Detector::new(now, ledger, installed, may_have, contents),
             chosen: None,
             load_state: LoadState::Unloaded,
             change: None,
@@ -262,7 +255,8 @@ impl Activator {
             may_move_forward: self.may_move_forward(now, ledger, installed),
             staged,
             is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
-            is_held: !self.held_for(now).is_zero() && !staged.is_some_and(|it| installed.lost_in_a_hold(it)),
+            is_held: !self.held_for(now).is_zero()
+                && !staged.is_some_and(|it| installed.lost_in_a_hold(it) || installed.is_displaced(it)),
             passed_over: installed.passed_over(ledger, self.boat),
             owes_a_try: self.owes_a_try,
             is_stopped: self.stop().is_some(),

@@ -2,7 +2,7 @@
 //!
 //! A station may never hear that a boat lacks one: a link can work one way, and a thief with a signing key can make two
 //! digests alike. So hellos carry the newest rollbacks, and all the others in turn. Made-up names cannot put hellos more than
-//! 30 s apart, so this is also the floor under the exchange of records. They also carry shore's summary of one track's
+//! 30 s apart, so this is also the floor under the exchange of records. They also carry shore's summaries of the tracks'
 //! rollbacks, so that a boat need not wait for the turn of an old one.
 
 use std::collections::VecDeque;
@@ -22,6 +22,8 @@ use crate::{
 const HELLOS_TO_A_TURN: u8 = 3;
 /// The most rollbacks in one hello. A greeting and its signature need room in the frame too.
 const MAX_PER_HELLO: usize = 15;
+/// The room for summaries in one hello, which holds the largest, or five of the usual size.
+const SUMMARY_BYTES: usize = 420;
 /// How often a rollback that a neighbour has asked for is sent. At 20% loss, all are lost once in 600.
 const REPEATS: u8 = 4;
 /// A neighbourhood sends about this many pieces of amendments in each round of hellos.
@@ -46,7 +48,7 @@ impl InHellos {
     /// Half of the places go to the newest rollbacks, and the other half to the rest in turn.
     pub fn fill(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_TURN;
-        self.add_summary(link, ledgers, hello);
+        self.add_summaries(link, ledgers, hello);
         let (places, all) = (self.places(link, ledgers, hello), ledgers.rollbacks());
         let (newest, older) = all.split_at(places.div_ceil(2).min(all.len()));
         let turns = (places / 2).min(older.len());
@@ -57,17 +59,18 @@ impl InHellos {
         }
     }
 
-    /// The tracks take turns.
-    fn add_summary(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
-        let summaries: Vec<_> = ledgers.iter().filter_map(Ledger::summary).collect();
-        let Some(turn) = self.next_summary.checked_rem(summaries.len()) else { return };
-        hello.push(Message::Summary(summaries[turn].signed().clone()));
-        if wire::fits(hello)
-            && (self.hellos == 0 || !link.egress.hellos_strain_a_cap(link.now, wire::size(hello)))
-        {
+    /// The tracks take turns only if there is no room for all.
+    fn add_summaries(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
+        let all: Vec<_> = ledgers.iter().filter_map(Ledger::summary).collect();
+        for summary in all.iter().cycle().skip(self.next_summary % all.len().max(1)).take(all.len()) {
+            let is_owed = self.hellos == 0 && summary_bytes(hello) == 0;
+            hello.push(Message::Summary(summary.signed().clone()));
+            let has_air = is_owed || !link.egress.hellos_strain_a_cap(link.now, wire::size(hello));
+            if !(has_air && wire::fits(hello) && summary_bytes(hello) <= SUMMARY_BYTES) {
+                hello.pop();
+                return;
+            }
             self.next_summary += 1;
-        } else {
-            hello.pop();
         }
     }
 
@@ -86,10 +89,7 @@ impl InHellos {
             link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len)
                 <= timers::HELLO_INTERVAL / 2
         };
-        let room = match hello.last() {
-            Some(Message::Summary(summary)) => MAX_PER_HELLO - summary.len().div_ceil(rollback_len),
-            _ => MAX_PER_HELLO,
-        };
+        let room = MAX_PER_HELLO - summary_bytes(hello).div_ceil(rollback_len);
         // In a schedule hellos go with beacons, whose slots are short.
         let most = if link.egress.has_control_slots() { 0 } else { wanted.min(room) };
         let least = match self.hellos {
@@ -144,6 +144,10 @@ impl InHellos {
         self.next_piece = (self.next_piece + 1) % pieces.clone().count();
         pieces.nth(self.next_piece).map(|(record, number)| replies::piece(ledgers, record, number))
     }
+}
+
+fn summary_bytes(hello: &[Message]) -> usize {
+    hello.iter().map(|message| if let Message::Summary(signed) = message { signed.len() } else { 0 }).sum()
 }
 
 /// Adds the rollback. Returns false if the frame has no room for it.

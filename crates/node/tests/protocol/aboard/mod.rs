@@ -94,7 +94,7 @@ impl Aboard {
     /// The computer stays up, so the daemon's note of a suspicion counts.
     pub fn restart(self) -> Self {
         let suspicion = self.bench.node.suspicion(TrackName::DEFAULT);
-        let mut bench = self.bench.restart();
+        let mut bench = self.bench.restart_owing(suspicion);
         suspicion.into_iter().for_each(|spent| bench.resume_suspicion(spent));
         Self { bench, ..self }
     }

@@ -84,6 +84,12 @@ impl Bench {
         Self::start(self.folder, self.radio, self.now, None)
     }
 
+    /// The daemon finds the last run's note of how long it has owed a `stop`.
+    pub fn restart_owing(self, spent: Option<Duration>) -> Self {
+        let edit = |contents: &mut Contents| contents.stop_owed_for = spent;
+        Self::start_with(self.folder, self.radio, self.now, None, Default::default(), edit).in_earshot()
+    }
+
     pub fn resume_suspicion(&mut self, spent: Duration) {
         self.node.resume_suspicion(TrackName::DEFAULT, spent);
         self.carry_out();

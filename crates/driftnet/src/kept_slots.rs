@@ -1,7 +1,7 @@
-//! The second place's copies of the config releases that a boat has kept. Without its config a boat may not reach the
-//! fleet, and so could never fetch it again.
+//! The second place's copies of the programs and configs that a boat has kept. Without them a boat may not reach the
+//! fleet, and so could never fetch them again.
 //!
-//! `configs/NAME/` is the release's folder, and `configs/NAME.records` has its manifest and the boat's stage. All of that is
+//! `kept/NAME/` is the release's folder, and `kept/NAME.records` has its manifest and the boat's stage. All of that is
 //! signed, and is verified before it is used.
 
 use std::{
@@ -20,14 +20,16 @@ use driftnet_store::{ModelFiles, Reading, VERSIONS, check_format, version_folder
 
 use crate::{config::Config, files, replica::Replica};
 
-const FOLDER: &str = "configs";
+const FOLDER: &str = "kept";
 const RECORDS: &str = "records";
-/// How soon to try again if a copy cannot be made, and how often to look that it is still there.
+/// A copy is made only with this many times its size free, so that it never takes the room for rollbacks.
+const ROOM: u64 = 4;
+/// What each failure to make a copy adds to the wait for the next try, and how often to look that it is still there.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A kept release, with its manifest and a stage that includes the boat.
-pub type KeptConfig = (Release, Vec<Bytes>);
+pub type KeptSlot = (Release, Vec<Bytes>);
 
 pub fn folder_of(second: &Path, release: &Release) -> PathBuf {
     second.join(FOLDER).join(version_folder(release).file_name().expect("a release has a name"))
@@ -63,12 +65,15 @@ pub fn restore(second: &Path, data: &Path) -> Result<()> {
 }
 
 /// Keeps the second place to the last list that is sent, on a thread of its own since either disk may hang.
-pub fn keep(config: &Config, charter: Bytes) -> io::Result<Sender<Vec<KeptConfig>>> {
+pub fn keep(config: &Config, charter: Bytes) -> io::Result<Sender<Vec<KeptSlot>>> {
     let ((lists, next), config) = (mpsc::channel::<Vec<_>>(), config.clone());
     let keep = move || {
         let Ok(mut kept) = next.recv() else { return };
+        let mut failures = 0;
         loop {
-            let wait = if update(&config, &charter, &kept).is_ok() { CHECK_INTERVAL } else { RETRY_INTERVAL };
+            failures = if update(&config, &charter, &kept).is_ok() { 0 } else { failures + 1 };
+            let wait =
+                if failures == 0 { CHECK_INTERVAL } else { CHECK_INTERVAL.min(RETRY_INTERVAL * failures) };
             match next.recv_timeout(wait) {
                 Ok(list) => kept = list,
                 Err(RecvTimeoutError::Timeout) => {}
@@ -76,11 +81,11 @@ pub fn keep(config: &Config, charter: Bytes) -> io::Result<Sender<Vec<KeptConfig
             }
         }
     };
-    thread::Builder::new().name("kept-configs".into()).spawn(keep)?;
+    thread::Builder::new().name("kept-slots".into()).spawn(keep)?;
     Ok(lists)
 }
 
-fn update(Config { data, second, .. }: &Config, charter: &[u8], kept: &[KeptConfig]) -> Result<()> {
+fn update(Config { data, second, .. }: &Config, charter: &[u8], kept: &[KeptSlot]) -> Result<()> {
     let place = Replica::at(second);
     ensure!(place.has_charter(charter) == Some(true), "the store has yet to found it");
     check_format(&place.disk())?;
@@ -90,9 +95,12 @@ fn update(Config { data, second, .. }: &Config, charter: &[u8], kept: &[KeptConf
         // What stays only takes room.
         let _ = fs::remove_file(&spent).or_else(|_| fs::remove_dir_all(&spent));
     }
-    let copy_out = |(release, records): &KeptConfig| {
+    let copy_out = |(release, records): &KeptSlot| {
         let (own, copy) = (data.join(version_folder(release)), folder_of(second, release));
         if open_intact(&copy, release).is_err() {
+            let disk = rustix::fs::statvfs(second)?;
+            let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+            ensure!(free / ROOM >= release.model.len, "the second place is too small");
             open_intact(&own, release)?;
             replace_with_copy(&copy, &own)?;
         }
