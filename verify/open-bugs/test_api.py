@@ -14,18 +14,6 @@ from harness.setting import CONTROL
 from harness.status import versions
 
 
-def test_a_slow_upload_is_cleared_away_as_it_arrives():
-    """A delta of 4.5 MB that goes up at a steady 24 kB/s must be published.
-
-    In the control it goes up at 400 kB/s."""
-    bytes_per_s = 400_000 if CONTROL else 24_000
-    fleet("auk", ashore=API)
-    job = client(new_token("ci"), relay(lambda piece: time.sleep(len(piece) / bytes_per_s)))
-    large = model("v2", head=noise(2, 4_500_000))
-    done = try_publish(large, "--base-model", model("v1"), at=".", env=job, limit=1400)
-    demand(done.code == 0 and 2 in versions(), f"`publish` gave {done}")
-
-
 def test_one_tokens_pollers_shut_out_anothers_rollback():
     """Every rollback must be taken while 200 clients at the same address poll with another token.
 

@@ -92,25 +92,3 @@ def test_publish_refuses_a_large_delta_on_links():
     dry = try_publish(large, "--version", 2, "--yes", "--dry-run", limit=1400)
     real = try_publish(large, "--version", 2, "--yes", "--out", TOP / "bundle", limit=1400)
     demand(real.code == dry.code, f"the dry run gave exit {dry.code}, and `publish` {real}")
-
-
-def test_an_export_lacks_the_deltas_that_an_island_needs():
-    """An export must bring a boat that missed 13 releases up to date, or `export` or `import` must warn.
-
-    In the control it missed 12."""
-    last = 13 if CONTROL else 14
-    fleet("auk", "brant", aboard=adjustable(), started=False)
-    start("shore", "brant")
-    for version in range(2, last + 1):
-        head = b"".join(noise(part, 1000) for part in range(version))
-        publish(model(f"v{version}", head=head), "--version", version, "--yes")
-    stage_for_all(last)
-    assert until(lambda: loaded("brant") == last, 90), "the boat in range did not catch up"
-    exported = must("export", TOP / "everything")
-    stop("shore", "brant")
-    start("auk")
-    assert until(lambda: loaded("auk") == 1, 40), "auk loaded nothing"
-    imported = run("import", TOP / "everything", at="auk")
-    has_arrived = until(lambda: loaded("auk") == last, 90)
-    is_told = imported.code != 0 or imported.stderr.strip() or exported.stderr.strip()
-    demand(has_arrived or is_told, f"auk runs {loaded('auk')}, and `import` gave {imported}")

@@ -45,9 +45,10 @@ def wait_until(what: str, is_done: Callable[[], object], limit_s: float = GIVE_U
 class Fleet:
     """Shore and its boats in one folder. Each station hears only those beside it in `line`."""
 
-    def __init__(self, home: Path, program: Path, line: list[str]) -> None:
+    def __init__(self, home: Path, program: Path, line: list[str], rate: str = "2Mbps") -> None:
         self.home = home
         self.line = line
+        self.rate = rate
         self.programs = dict.fromkeys([".", *self.line], program)
         self.daemons: dict[str, subprocess.Popen[bytes]] = {}
         boats = [station for station in line if station != "shore"]
@@ -61,7 +62,7 @@ class Fleet:
     def configure(self, station: str, more: str) -> None:
         port = FIRST_PORT + self.line.index(station)
         (self.home / station / "driftnet.toml").write_text(
-            f'[radio]\nkind = "links"\nrate = "2Mbps"\nbind = "127.0.0.1:{port}"\n'
+            f'[radio]\nkind = "links"\nrate = "{self.rate}"\nbind = "127.0.0.1:{port}"\n'
             f'neighbours = ["127.0.0.1:{port - 1}", "127.0.0.1:{port + 1}"]\n{more}'
         )
 

@@ -24,7 +24,7 @@ const UNFINISHED: &str = "driftnet-unfinished-";
 
 #[derive(Debug, thiserror::Error)]
 #[error("it is there, but its folder is not synced")]
-struct NameUnsynced;
+pub struct NameUnsynced;
 
 /// Classifies an error in writing a command's output. If the output has its name already, the command was not refused.
 pub fn in_last_step(error: anyhow::Error) -> anyhow::Error {

@@ -26,7 +26,7 @@ use tokio::{
     net::TcpStream,
     runtime::{self, Handle},
     task::JoinSet,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::TlsConnector;
 
@@ -39,6 +39,8 @@ use crate::control::{Call, Denied, Reply, Request, Who, wire};
 
 /// The limit on a greeting, and on the text of an error.
 const SMALL_BODY: usize = 64 << 10;
+/// How often a shore that hangs up is greeted.
+const GREETINGS: u32 = 20;
 
 /// `https://HOST:PORT`.
 #[derive(Clone, PartialEq)]
@@ -180,7 +182,14 @@ impl Shores {
             {
                 return Ok(greeted);
             }
-            Link::open(url, tls, bearer.parse()?).await?.greet().await
+            // A shore that has no room closes some connections before they can show their tokens.
+            for _ in 1..GREETINGS {
+                match Link::open_and_greet(url.clone(), tls.clone(), bearer.parse()?).await {
+                    Err(error) if is_hang_up(&error) => sleep(timers::GREETING_RETRY_DELAY).await,
+                    greeted => return greeted,
+                }
+            }
+            Link::open_and_greet(url, tls, bearer.parse()?).await
         };
         async move {
             timeout(time_limit, greeting)
@@ -219,6 +228,18 @@ impl Shores {
     }
 }
 
+fn is_hang_up(error: &Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    error.chain().any(|cause| {
+        match (cause.downcast_ref::<io::Error>(), cause.downcast_ref::<hyper::Error>()) {
+            (Some(io), _) => matches!(io.kind(), BrokenPipe | ConnectionReset | UnexpectedEof),
+            (_, http) => {
+                http.is_some_and(|it| it.is_incomplete_message() || it.is_canceled() || it.is_closed())
+            }
+        }
+    })
+}
+
 /// A refused token says more than any number of shores that are down.
 fn none_answers(mut failures: Vec<Error>) -> Error {
     match failures.iter().position(|error| error.is::<Denied>()) {
@@ -228,7 +249,11 @@ fn none_answers(mut failures: Vec<Error>) -> Error {
 }
 
 impl Link {
-    async fn open(url: ShoreUrl, tls: TlsConnector, authorization: HeaderValue) -> Result<Self> {
+    async fn open_and_greet(
+        url: ShoreUrl,
+        tls: TlsConnector,
+        authorization: HeaderValue,
+    ) -> Result<(Self, bool)> {
         let host = url.0.host().trim_matches(['[', ']']).to_owned();
         let socket = TcpStream::connect((host.as_str(), url.0.port_u16().unwrap_or(443))).await?;
         socket.set_nodelay(true)?;
@@ -242,7 +267,7 @@ impl Link {
         let stream = tls.connect(ServerName::try_from(host)?, socket).await.map_err(explain_handshake)?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        Ok(Self { url, authorization, sender })
+        Self { url, authorization, sender }.greet().await
     }
 
     async fn greet(mut self) -> Result<(Self, bool)> {

@@ -12,3 +12,5 @@ pub(super) const FIT_SHORE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const TCP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often the kernel probes an idle connection, so that a shore which has lost its power is noticed.
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The wait before a shore that has hung up is greeted again.
+pub(super) const GREETING_RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -133,7 +133,7 @@ impl Enrol {
         for name in names {
             let (draft, folder) = (self.out.join(format!("{name}.{}", files::DRAFT)), self.out.join(name));
             match files::finish_draft(&draft, &folder) {
-                Err(error) if Some(name) == names.last() && !draft.exists() => {
+                Err(error) if Some(name) == names.last() && error.is::<files::NameUnsynced>() => {
                     return Err(files::in_last_step(error));
                 }
                 named => named.with_context(again)?,

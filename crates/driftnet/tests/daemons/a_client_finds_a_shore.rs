@@ -161,3 +161,13 @@ fn a_shore_that_missed_a_revocation_catches_up_before_it_answers() {
     assert_eq!(asking.wait().unwrap().code(), Some(1));
     ci.refused("status", "revoked");
 }
+
+#[test]
+fn a_shore_that_hangs_up_before_it_has_seen_the_token_is_greeted_again() {
+    let harbour = Harbour::with_api(&["auk"]);
+    harbour.publish(2);
+    let answers = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
+    let is_cut = move || answers.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 3;
+    let url = crate::api::lossy_relay(harbour.api_address("shore"), is_cut);
+    harbour.holder("ci", "release").at(&url).ok("rollback 2");
+}

@@ -365,11 +365,17 @@ fn an_older_order_for_every_track_ends_no_later_hold() {
     harbour.copy(rotated["keys"]["rollout"].as_str().unwrap(), "shore/identity");
     harbour.stop("shore", Signal::TERM);
     harbour.start("shore");
+    // The later order must have left shore's lists, or the boat would take that under the new key first.
+    harbour.wait_until("auk has answered", || {
+        harbour.status("shore")["fleet"]["boats"][0]["hold"]["confirmed"] == true
+    });
     harbour.at_shore("import fleet/amendments");
+    let orders = || harbour.events("auk", "heard_hold").iter().filter(|it| it["track"] != "sorter").count();
     add_sorter(&harbour);
     harbour.wait_until("auk has confirmed the older order on the new track", || {
         harbour.status("shore")["tracks"]["sorter"]["fleet"]["boats"][0]["report"]["health"]["shore_hold"]
             .is_u64()
     });
+    assert_eq!(orders(), 2, "the default track took an order again");
     assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(5 * 3600));
 }

@@ -146,7 +146,12 @@ impl LocalLog {
         }
         let heading = self.entries.first().filter(|first| matches!(first.action, AuditAction::Heading(_)));
         let entry = Entry::from_note(note);
-        heading.is_none_or(|heading| heading.position() <= entry.position())
+        let at = match entry.basis.sharing {
+            // Its writer's own term may be one that the shared log never had.
+            Some(Sharing::Ahead { after, .. }) => Position { serial: entry.serial, ..after },
+            _ => entry.position(),
+        };
+        heading.is_none_or(|heading| heading.position() <= at)
             || self.original_of(&entry).is_some()
             || is_news(&entry)
     }

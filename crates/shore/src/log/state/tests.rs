@@ -332,3 +332,14 @@ fn a_rollout_whose_place_another_took_has_an_ending_without_its_entries() {
         [(Version(2), Ending::Superseded)].into()
     );
 }
+
+#[test]
+fn an_archived_entry_is_no_news_though_its_writer_had_a_term_of_its_own() {
+    let (mut shared, mut writer) = (rolling_out(), rolling_out());
+    writer.log = writer.log.shared_as(Some(BoatId::SHORE));
+    writer.open_term(7);
+    let ahead = writer.propose(None, 2, AuditAction::RolledBack { by: Author::Operator }).unwrap();
+    assert!(shared.log.lacks(&ahead, |_| false));
+    [AuditAction::Paused, AuditAction::Resumed, heading()].into_iter().for_each(|it| shared.write(2, it));
+    assert!(!Run::from(&shared.notes[3..]).log.lacks(&ahead, |_| false));
+}

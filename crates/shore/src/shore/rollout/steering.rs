@@ -14,6 +14,7 @@ use crate::{
     timers::{EXTRA_DRAW_DELAY, STAGE_RETRY_INTERVAL},
 };
 
+#[expect(clippy::large_enum_variant, reason = "a move is acted on at once, and never stored")]
 enum Move {
     Sign(Step),
     End(Ending),

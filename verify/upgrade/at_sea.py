@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Usage: at_sea.py RELEASED_DRIFTNET NEW_DRIFTNET
+
+A fleet on the last release takes the new program by radio, under that release's launcher, and then goes back.
+No detector may be stopped on the way, and models and rollbacks must cross every mix of the two programs.
+"""
+
+import json
+import platform
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from check import is_rid_of_rollbacks, release, roll_back, upgrade
+from stations import Fleet, enter_own_network, wait_until
+
+BOATS = ["auk", "brant", "cormorant"]
+# The limit only ends a run that hangs.
+UPGRADE_LIMIT_S = 1200
+
+
+def wait_for_program(fleet: Fleet, version: int, *boats: str) -> None:
+    def runs_it(boat: str) -> bool:
+        asked = fleet.attempt(boat, "status --json --track driftnet")
+        return asked.returncode == 0 and json.loads(asked.stdout)["running"] == version
+
+    took = wait_until(f"{boats} run program {version}", lambda: all(map(runs_it, boats)), UPGRADE_LIMIT_S)
+    print(f"{', '.join(boats)} took program {version} in {took:.0f} s", flush=True)
+
+
+def try_models(fleet: Fleet, good: int) -> None:
+    """Releases two models, and rolls the second back."""
+    for version in good, good + 1:
+        release(fleet, version, *BOATS)
+    roll_back(fleet, good + 1, *BOATS)
+    wait_until("the reverts are over", lambda: all(is_rid_of_rollbacks(fleet, boat) for boat in BOATS))
+
+
+def check(home: Path, released: Path, new: Path) -> None:
+    fleet = Fleet(home, released, ["shore", *BOATS], rate="50Mbps")
+    key = json.loads(fleet.run(".", "new-track driftnet --fleet fleet --json"))["key"]
+    (home / key).rename(home / "program.key")
+    fleet.start(*fleet.line)
+    fleet.run("shore", "import ../fleet/driftnet.track")
+    try_models(fleet, 2)
+
+    upgrade(fleet, new, "shore")
+    (home / "next").mkdir()
+    subprocess.run(["strip", "-o", home / f"next/driftnet-{platform.machine()}", new], check=True)
+    fleet.run("shore", "publish ../next --track driftnet --key ../program.key --yes")
+    fleet.run("shore", "stage 2 --track driftnet --percent 30 --pin brant")
+    wait_for_program(fleet, 2, "brant")
+    try_models(fleet, 4)
+
+    fleet.run("shore", "stage 2 --track driftnet --percent 100")
+    wait_for_program(fleet, 2, *BOATS)
+    try_models(fleet, 6)
+
+    fleet.run("shore", "rollback 2 --track driftnet")
+    wait_for_program(fleet, 1, *BOATS)
+    assert [fleet.loaded(boat) for boat in BOATS] == ["6"] * len(BOATS)
+    try_models(fleet, 8)
+    fleet.stop(*fleet.line)
+    stopped = [boat for boat in BOATS if (home / boat / "stopped").exists()]
+    assert not stopped, f"these boats stopped their detectors: {stopped}"
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    enter_own_network()
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        check(Path(folder), Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve())
