@@ -29,6 +29,7 @@ mod a_thief_cannot_block_recovery;
 mod a_token_can_do_only_its_part;
 mod a_withdrawal_counts_as_a_recall;
 mod an_exit_code_is_true;
+mod an_old_shore_vouches_for_nothing;
 mod an_order_ends_in_one_of_three_ways;
 mod bad_input_loses_nothing;
 mod boats_are_looked_after_from_shore;

@@ -22,7 +22,7 @@ pub use self::message::Message;
 pub(crate) use self::message::{ArchiveMessage, Body, ClockReading, PIECE, Standing};
 use crate::timers::HELLO_INTERVAL;
 pub use crate::{
-    log::shared::{Head, LogReply, LogRequest},
+    log::shared::{Head, LogReply, LogRequest, Members},
     timers::{LEASE, SILENCE_LIMIT},
 };
 
