@@ -6,6 +6,7 @@
 //! | `head` | The log's [`Head`]. Each append compares and replaces it in one transaction. |
 //! | `leader` | The number of the shore that leads, on a lease. |
 
+mod probes;
 mod replies;
 
 use std::{
@@ -18,7 +19,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use driftnet_release::{BoatId, Hash};
-use driftnet_shore::backhaul::{Head, LEASE, LogReply, LogRequest};
+use driftnet_shore::backhaul::{Head, LEASE, LogReply, LogRequest, Members};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -27,6 +28,7 @@ use ureq::{
     tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
 };
 
+use self::probes::Probes;
 use self::replies::{Failure, Header, Lease, MemberList, Pair, Renewed, Transacted};
 use crate::{
     Address,
@@ -52,6 +54,7 @@ pub(crate) struct Etcd {
     /// How many requests in a row have failed or been slow.
     misses: usize,
     listed: Option<Listed>,
+    probes: Probes,
 }
 
 /// The IDs of etcd's members, as they were after the answer with this header.
@@ -77,10 +80,13 @@ pub(crate) fn agent(identity: &Path) -> Result<Agent> {
 
 impl Etcd {
     pub fn new(members: &[Address], identity: &Path, fleet: Hash, own: BoatId) -> Result<Self> {
+        let addresses = members.iter().map(|Address(address)| address.clone());
+        let prefix = format!("driftnet/{:016x}/", fleet.short());
         Ok(Self {
-            members: members.iter().map(|Address(address)| address.clone()).collect(),
+            probes: Probes::start(agent(identity)?, addresses.clone(), BASE64.encode(&prefix))?,
+            members: addresses.collect(),
             agent: agent(identity)?,
-            prefix: format!("driftnet/{:016x}/", fleet.short()),
+            prefix,
             own,
             page: 1,
             misses: 0,
@@ -103,7 +109,7 @@ impl Etcd {
 
     fn ask(&mut self, request: &LogRequest) -> Result<LogReply> {
         let answer: Transacted = self.call("kv/txn", &self.transaction(request)?)?;
-        let members = self.member_ids(answer.header.clone())?;
+        let members = Members { ids: self.member_ids(answer.header.clone())?, silent: self.probes.silent() };
         let [head, batches, leader] = answer.reads()?;
         let in_order =
             (request.head.length..).zip(batches).take_while(|(at, it)| it.key == self.batch_key(*at));
@@ -173,23 +179,8 @@ impl Etcd {
     }
 
     fn call<T: DeserializeOwned>(&self, method: &str, body: &Value) -> Result<T> {
-        // With this header, a member that has no majority says so at once.
-        let request = self
-            .agent
-            .post(format!("https://{}/v3/{method}", self.members[0]))
-            .header("Grpc-Metadata-Hasleader", "true");
         let timeout = if self.misses < self.members.len() { REQUEST_TIMEOUT } else { SLOW_REQUEST_TIMEOUT };
-        let mut response = request.config().timeout_global(Some(timeout)).build().send(body.to_string())?;
-        let answer = response.body_mut().with_config().read_to_vec()?;
-        if !response.status().is_success() {
-            match serde_json::from_slice(&answer) {
-                Ok(Failure { message }) => bail!("{message}"),
-                Err(_) => {
-                    bail!("HTTP status {}; etcd must not have its gRPC gateway turned off", response.status())
-                }
-            }
-        }
-        serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} is not etcd's"))
+        post(&self.agent, &self.members[0], method, body, timeout)
     }
 
     fn is_absent(&self, name: &str) -> Value {
@@ -203,4 +194,27 @@ impl Etcd {
     fn batch_key(&self, number: u64) -> String {
         self.key(&format!("log/{number:020}"))
     }
+}
+
+fn post<T: DeserializeOwned>(
+    agent: &Agent,
+    member: &str,
+    method: &str,
+    body: &Value,
+    timeout: Duration,
+) -> Result<T> {
+    // With this header, a member that has no majority says so at once.
+    let request =
+        agent.post(format!("https://{member}/v3/{method}")).header("Grpc-Metadata-Hasleader", "true");
+    let mut response = request.config().timeout_global(Some(timeout)).build().send(body.to_string())?;
+    let answer = response.body_mut().with_config().read_to_vec()?;
+    if !response.status().is_success() {
+        match serde_json::from_slice(&answer) {
+            Ok(Failure { message }) => bail!("{message}"),
+            Err(_) => {
+                bail!("HTTP status {}; etcd must not have its gRPC gateway turned off", response.status())
+            }
+        }
+    }
+    serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} is not etcd's"))
 }

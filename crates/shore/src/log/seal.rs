@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::shared::Head;
 
 /// The IDs of the members that keep the log.
-pub type Members = BTreeSet<u64>;
+pub type MemberIds = BTreeSet<u64>;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Seal {
@@ -20,9 +20,9 @@ pub(crate) enum Seal {
 #[derive(Default)]
 pub(crate) struct Seals {
     /// The members at the last read.
-    pub members: Members,
+    pub members: MemberIds,
     /// The members that the last seal names.
-    last: Option<Members>,
+    last: Option<MemberIds>,
     /// The log's head after each seal that this run has read.
     read: Vec<Head>,
     /// This run has seen the log lose batches, and no seal has come since.
@@ -30,7 +30,7 @@ pub(crate) struct Seals {
 }
 
 impl Seals {
-    pub fn enter(&mut self, head: Head, members: Members) {
+    pub fn enter(&mut self, head: Head, members: MemberIds) {
         self.last = Some(members);
         if !self.read.contains(&head) {
             self.read.push(head);
@@ -44,7 +44,7 @@ impl Seals {
 
     pub fn state(&self) -> Seal {
         let has_lost_most =
-            |named: &Members| 2 * named.difference(&self.members).count() >= named.len().max(1);
+            |named: &MemberIds| 2 * named.difference(&self.members).count() >= named.len().max(1);
         match &self.last {
             None => Seal::Absent,
             Some(named) if self.was_put_back || has_lost_most(named) => Seal::Broken,

@@ -11,7 +11,7 @@ use driftnet_base::Time;
 use driftnet_release::{BoatId, Hash};
 use serde::{Deserialize, Serialize};
 
-use super::seal::{Members, Seals};
+use super::seal::{MemberIds, Seals};
 use crate::timers::{LEASE, LOG_READ_INTERVAL};
 
 /// Names a log's whole contents.
@@ -49,6 +49,14 @@ pub struct LogReply {
     pub members: Members,
 }
 
+/// The servers that keep the log.
+#[derive(Clone, Debug, Default)]
+pub struct Members {
+    pub ids: MemberIds,
+    /// The configured addresses at which the log could not be read at the last try.
+    pub silent: Vec<String>,
+}
+
 /// A stored value. A later format must be a further variant. A [seal](super::seal) may follow it, which 0.2.0 ignores.
 #[derive(Serialize, Deserialize)]
 enum Batch {
@@ -84,7 +92,7 @@ pub(crate) struct Page {
     /// The writers that knew of nothing more.
     pub mergers: BTreeSet<BoatId>,
     /// For each batch, its seal.
-    seals: Vec<Option<Members>>,
+    seals: Vec<Option<MemberIds>>,
     writers: BTreeSet<BoatId>,
     /// The writers of the first batch that is complete, and of those after it.
     later_writers: BTreeSet<BoatId>,
@@ -159,6 +167,11 @@ impl SharedLog {
         self.current_as_of.is_some_and(|at| now - at < LEASE)
     }
 
+    /// Whether a read that began no earlier has come to the end of a complete log.
+    pub fn is_read_since(&self, time: Time) -> bool {
+        self.is_complete && self.current_as_of >= Some(time)
+    }
+
     pub fn has_draft(&self) -> bool {
         self.draft.is_some()
     }
@@ -215,7 +228,7 @@ impl SharedLog {
         self.joined.extend(if self.is_complete { writers } else { later_writers });
         self.is_complete |= is_complete;
         self.contents.extend(items.iter().flat_map(Item::parts).map(|bytes| Hash::of(bytes)));
-        self.seals.members = reply.members;
+        self.seals.members = reply.members.ids;
         for (batch, seal) in reply.batches.iter().zip(seals) {
             self.head = self.head.after(batch);
             seal.into_iter().for_each(|members| self.seals.enter(self.head, members));

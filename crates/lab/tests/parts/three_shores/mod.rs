@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BoatId, TrackName};
 use driftnet_shore::{
     Addressees, FleetView, Membership, Order,
-    backhaul::{Head, Input, LEASE, LogReply, LogRequest, Output},
+    backhaul::{Head, Input, LEASE, LogReply, LogRequest, Members, Output},
 };
 
 use crate::shore_alone::{OPERATOR, ShoreAlone};
@@ -40,7 +40,7 @@ pub struct ThreeShores {
 
 #[derive(Clone, Default)]
 pub struct SharedLog {
-    pub members: BTreeSet<u64>,
+    pub members: Members,
     pub batches_read: usize,
     batches: Vec<Bytes>,
     head: Head,

@@ -1,4 +1,4 @@
-//! The other shores that this run knows of, and how their connections have fared.
+//! The other shores and etcd's members that this run knows of, and how their connections have fared.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ pub(super) struct Company {
     pub seen: BTreeMap<BoatId, Seen>,
     /// The addresses of the shores that have not.
     pub unanswered: Vec<String>,
+    /// The addresses of etcd's members that do not answer, though others do, and since when.
+    pub silent_members: BTreeMap<String, Time>,
 }
 
 pub(super) struct Seen {
@@ -32,6 +34,13 @@ impl Company {
         let seen = self.seen.entry(shore).or_insert_with(new);
         seen.at = now;
         name.inspect(|name| seen.name.clone_from(name));
+    }
+
+    /// A silence counts only while this shore `was_in_touch`, since otherwise the fault may be its own.
+    pub fn note_silent_members(&mut self, now: Time, silent: &[String], was_in_touch: bool) {
+        let since =
+            |address| self.silent_members.get(address).copied().filter(|_| was_in_touch).unwrap_or(now);
+        self.silent_members = silent.iter().map(|address| (address.clone(), since(address))).collect();
     }
 
     pub fn note_dropped(&mut self, now: Time, shore: BoatId) {

@@ -29,10 +29,14 @@ impl Shore {
     }
 
     pub(crate) fn may_answer(&self, now: Time, asked_at: Time, patience: Patience) -> bool {
-        let unread = self.cluster.as_ref().map(|it| &it.log).filter(|log| log.current_as_of < Some(asked_at));
+        let unread = self.cluster.as_ref().map(|it| &it.log).filter(|log| !log.is_read_since(asked_at));
         unread.is_none_or(|log| match patience {
             Patience::None => true,
-            Patience::Brief => log.failure.is_some() || now - asked_at >= QUESTION_TIMEOUT,
+            Patience::Brief => {
+                log.failure.is_some()
+                    || log.current_as_of >= Some(asked_at)
+                    || now - asked_at >= QUESTION_TIMEOUT
+            }
             Patience::Full => now >= self.deadline_for_a_read(asked_at),
         })
     }
@@ -47,7 +51,6 @@ impl Shore {
 
     pub(crate) fn unread_log(&self, asked_at: Time) -> Option<Unproven> {
         let cluster = self.cluster.as_ref()?;
-        let is_read = cluster.log.is_complete && cluster.log.current_as_of >= Some(asked_at);
-        (!is_read).then(|| Unproven::CutOff { why: cluster.why_no_majority() })
+        (!cluster.log.is_read_since(asked_at)).then(|| Unproven::CutOff { why: cluster.why_no_majority() })
     }
 }

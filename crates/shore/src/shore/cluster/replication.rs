@@ -26,6 +26,10 @@ pub(super) type Mark = (Revision, (Digest, usize), u64);
 
 impl Shore {
     pub(super) fn handle_log_reply(&mut self, reply: Result<LogReply, String>) {
+        if let Ok(LogReply { members, .. }) = &reply {
+            let (now, Cluster { company, log, .. }) = (self.now, self.cluster());
+            company.note_silent_members(now, &members.silent, log.is_in_touch(now));
+        }
         match reply.and_then(Page::decode) {
             Err(why) => self.cluster().log.handle_failure(why),
             Ok(page) => {

@@ -57,7 +57,7 @@ impl Shore {
             holds: deltas.iter().filter_map(|(it, _)| whole(it, self.backhaul.chunks_at(id, it))).collect(),
             ..ShoreView::default()
         });
-        let Company { seen, unanswered } = &cluster.company;
+        let Company { seen, unanswered, .. } = &cluster.company;
         let lost = seen.iter().filter(|(id, _)| self.backhaul.shores().all(|(other, _)| other != **id));
         let lost = lost.map(|(&id, seen)| (&seen.name, seen.at, keeps_dropping(id)));
         let unreachable = lost.chain(unanswered.iter().map(|address| (address, self.started, false)));
@@ -84,7 +84,16 @@ impl Shore {
     pub(crate) fn shore_alerts(&self, now: Time) -> impl Iterator<Item = Alert> {
         // This shore's own disk and key have alerts of their own.
         let shores = self.shores(now).into_iter().filter(|it| !it.is_here || self.unfitness().is_none());
-        shores.filter_map(|ShoreView { name, trouble, .. }| Some(Alert::Shore { name, trouble: trouble? }))
+        let members =
+            self.cluster.iter().filter(|it| it.has_majority(now)).flat_map(|it| &it.company.silent_members);
+        let members = members.filter(|(_, since)| now - **since >= SHORE_ALERT_DELAY);
+        let members = Vec::from_iter(members.map(|(address, _)| Alert::Shore {
+            name: format!("the etcd member at {address}"),
+            trouble: Trouble::Unreachable,
+        }));
+        shores
+            .filter_map(|ShoreView { name, trouble, .. }| Some(Alert::Shore { name, trouble: trouble? }))
+            .chain(members)
     }
 
     pub(super) fn own_trouble(&self) -> Option<Trouble> {
