@@ -385,9 +385,8 @@ fn a_recall_alerts_below_the_version_on_trial() {
     assert_eq!(shore.view().alerts, []);
 }
 
-/// A known limit: the thief runs a shore of their own, which comes to lead.
+/// The thief runs a shore of their own, which comes to lead.
 #[test]
-#[should_panic(expected = "the thief held up a recall")]
 fn a_thief_of_the_rollout_key_holds_up_no_recall() {
     let [mut thief, mut shore] = two_with_one_rollout();
     for _ in 0..20 {
@@ -399,10 +398,14 @@ fn a_thief_of_the_rollout_key_holds_up_no_recall() {
     assert!(shore.is_rolled_back(), "the thief held up a recall");
 }
 
-/// A standby shore thus never has to ask which of a boat's two starts is the later. Its rows only age.
+/// Such a shore thus never has to ask which of a boat's two starts is the later. Its rows only age.
 #[test]
-fn a_shore_that_stands_by_takes_no_report() {
-    let [_, mut standby] = two_with_one_rollout();
+fn a_shore_that_stands_by_and_has_staged_nothing_takes_no_report() {
+    let mut shores = two_shores();
+    shores.iter_mut().for_each(|shore| shore.hear(1..=BOATS, well));
+    assert_eq!(shores[0].order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
+    run_together(&mut shores, 60);
+    let [_, mut standby] = shores;
     let row = |shore: &ShoreAlone| shore.view().boats.swap_remove(6);
     let before = row(&standby);
     let report = Report { boot: 1, ..before.report.clone().unwrap() }.sign(&key(7), &FLEET.trust);

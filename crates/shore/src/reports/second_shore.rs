@@ -5,6 +5,7 @@
 //!   missing-report list that names this one was signed while this shore ran. No replay, and no missing-report list
 //!   from before a restart, can do that.
 //! - The shore of lower rank stands by. It takes no reports and judges nothing, so the other hears the whole fleet.
+//!   But a lone shore that has itself staged the version on trial goes on judging that, by the reports that come its way.
 //!   Orders do not pass between lone shores. So such a shore gives up its own rollout, and refuses what only the leader can do.
 //! - Each forgets the other once no new missing-report list of its has come for a while.
 

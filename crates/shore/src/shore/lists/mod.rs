@@ -40,6 +40,8 @@ pub(crate) struct MissingLists {
     latest_hold: Option<u32>,
     /// While another shore leads: the clock in its latest list, and when that was heard.
     leaders_clock: (u32, Time),
+    /// Whether reports count by the leading shore's boot, since this one stands by and still judges.
+    dates_by_the_leader: bool,
 }
 
 impl MissingLists {
@@ -51,6 +53,7 @@ impl MissingLists {
             repeat: LIST_REPEAT_INTERVAL,
             latest_hold: None,
             leaders_clock: (0, now),
+            dates_by_the_leader: false,
         }
     }
 
@@ -69,12 +72,30 @@ impl Shore {
     pub(crate) fn stands_by(&mut self) -> bool {
         let rank = if self.leads() { LEADER } else { self.state.newest_ordered() };
         self.second_shore.review(self.now, self.node.latest_list().0, rank);
-        self.node.stand_by(self.second_shore.leads());
-        self.second_shore.leads()
+        let stands_by = self.second_shore.leads();
+        let keeps_watch = stands_by && self.on_any_track(|shore| shore.has_staged_the_trial());
+        self.node.stand_by(stands_by && !keeps_watch);
+        let kept_watch = std::mem::replace(&mut self.missing_lists.dates_by_the_leader, keeps_watch);
+        if keeps_watch {
+            let at_sea = self.node.latest_list().1;
+            self.reports.set_boot(at_sea.shore_boot);
+            self.reports.note_stamp(self.now, at_sea);
+        } else if kept_watch {
+            self.reports.set_boot(self.node.rng().u32(1..));
+        }
+        stands_by
+    }
+
+    /// A lone shore answers for what it has staged. It cannot count on the other shore to recall that, which may be a thief's.
+    pub(crate) fn has_staged_the_trial(&self) -> bool {
+        let on_trial = self.node.ledger_of(self.track).on_trial().filter(|_| self.cluster.is_none());
+        let facts =
+            on_trial.and_then(|(release, _)| self.state.track(self.track).releases.of(release.version));
+        facts.is_some_and(|facts| facts.staged_here > 0.0)
     }
 
     /// Tells the leading shore that this one is still here, by repeating its missing-report list. The boats see no
-    /// change.
+    /// change, except that it polls those that a verdict here waits for.
     pub(crate) fn repeat_missing_list(&mut self) {
         let (ledger, (latest, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let (read, read_at) = &mut self.missing_lists.leaders_clock;
@@ -88,7 +109,19 @@ impl Shore {
             && let (Some(key), Some(latest)) = (self.list_key(), latest)
         {
             let stamp = Stamp { number: at_sea.number.saturating_add(1), ..latest.stamp };
-            let list = MissingList { stamp, clock, signer: self.second_shore.signer(), ..latest.clone() };
+            let mut list = MissingList { stamp, clock, signer: self.second_shore.signer(), ..latest.clone() };
+            if self.missing_lists.dates_by_the_leader {
+                let mut own = draw_up(
+                    &self.credentials.roster(ledger),
+                    &self.reports,
+                    self.judging.wanted().collect(),
+                    self.now,
+                );
+                self.add_other_tracks(&mut own);
+                // A boat's number takes three bytes at most.
+                list.polled.clear();
+                list.polled = own.polled.into_iter().take(room_in(&list) / 3).collect();
+            }
             self.node.flood_list(&list.sign(key, ledger.trust()));
             self.missing_lists.called_at = self.now;
         }

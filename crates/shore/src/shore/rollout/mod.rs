@@ -43,7 +43,9 @@ impl Shore {
         self.look_at = self.now + JUDGE_INTERVAL;
         self.on_each_track(Self::watch_reverts);
         if self.is_in_charge() && self.stands_by() {
-            self.on_each_track(|shore| shore.judging.stop());
+            self.on_each_track(|shore| {
+                if shore.has_staged_the_trial() { shore.judge() } else { shore.judging.stop() }
+            });
             self.repeat_missing_list();
         } else {
             self.on_each_track(Self::judge);
