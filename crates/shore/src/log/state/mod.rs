@@ -142,6 +142,7 @@ impl State {
         self.steering.apply(entry);
         self.releases.apply(entry);
         self.exposures.note_rollbacks(&self.releases.rollbacks);
+        self.exposures.recalled.extend(matches!(entry.action, Withdrawn { .. }).then_some(entry.version));
         if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {
             self.newest_ordered = self.newest_ordered.max(Some(entry.version));
         }

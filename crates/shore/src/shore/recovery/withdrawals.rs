@@ -1,9 +1,17 @@
 //! A rotation withdraws a release by leaving it out, so no record tells of that. The log must.
 
-use driftnet_node::Ledger;
-use driftnet_release::{Content, Epoch, Record, Release, Verified};
+use std::collections::BTreeSet;
 
-use crate::{log::AuditAction, shore::Shore};
+use driftnet_node::Ledger;
+use driftnet_release::{Content, Epoch, Record, Release, Verified, Version};
+
+use crate::{
+    log::{AuditAction, Author},
+    shore::Shore,
+};
+
+/// A rotation names what it withdraws only by a hash, so shore tries this many numbers on either side of its newest.
+const MOST_UNSEEN: u32 = 64;
 
 impl Shore {
     /// Call only while nothing is being saved. Returns whether any withdrawal was logged.
@@ -19,9 +27,28 @@ impl Shore {
         let withdrawn = releases.all().filter_map(|(version, facts)| {
             (facts.exposure?.next_amendment? <= rotation && !is_kept(version)).then_some(version)
         });
-        let (withdrawn, by) = (Vec::from_iter(withdrawn), releases.author_of_amendment(rotation));
+        let (mut withdrawn, by) = (BTreeSet::from_iter(withdrawn), releases.author_of_amendment(rotation));
+        if by == Author::Elsewhere && self.state.branches.awaits_catching_up() {
+            withdrawn.extend(self.withdrawn_unseen());
+        }
         withdrawn.iter().for_each(|&version| self.audit(version, AuditAction::Withdrawn { by }, None));
         !withdrawn.is_empty()
+    }
+
+    /// A restored log lacks the later stages and releases, and a rotation drops their records. So any version that was
+    /// withdrawn, and that the fleet has not moved past, may have been staged.
+    fn withdrawn_unseen(&self) -> impl Iterator<Item = Version> {
+        let (ledger, entered) =
+            (self.node.ledger_of(self.track), &self.state.track(self.track).exposures.recalled);
+        let staged = ledger.on_trial().map_or(Version::FACTORY, |(release, _)| release.version);
+        let numbers = (staged.0..=self.newest_version().0.saturating_add(MOST_UNSEEN))
+            .rev()
+            .take(2 * MOST_UNSEEN as usize);
+        numbers.map(Version).filter(move |&it| {
+            !entered.contains(&it)
+                && ledger.release(it).is_none()
+                && ledger.trust().has_withdrawn(ledger.track(), it)
+        })
     }
 
     /// Whether this release has only taken the number of the one that the rollout was begun for.
