@@ -22,7 +22,8 @@ pub fn seconds_to_allow(estimate: &Estimate) -> u64 {
 #[derive(Serialize)]
 pub struct Forecast {
     pub version: Version,
-    base: Version,
+    /// `None` once a rotation has withdrawn it.
+    base: Option<Version>,
     delta_bytes: u64,
     chunks: usize,
     delivery_s: u64,
@@ -34,13 +35,19 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio, past: &[PastDelivery]) -> Self {
+    pub fn new(
+        version: Version,
+        base: impl Into<Option<Version>>,
+        delta: &Delta,
+        radio: Radio,
+        past: &[PastDelivery],
+    ) -> Self {
         let estimate = before_publishing(radio, past, delta.len);
         let may_be_late = seconds_to_allow(&estimate) > PROMISED.as_secs();
         let Estimate { likely_s, range, is_from_history } = estimate;
         Self {
             version,
-            base,
+            base: base.into(),
             delta_bytes: delta.len,
             chunks: delta.chunks.len(),
             delivery_s: likely_s,
@@ -63,11 +70,8 @@ impl Forecast {
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { version, base, delta_bytes, delivery_range, .. } = *self;
-        writeln!(
-            f,
-            "Version {version} is a delta of {} from version {base}.",
-            ByteSize(delta_bytes).display().si()
-        )?;
+        let base = base.map_or("a withdrawn version".into(), |base| format!("version {base}"));
+        writeln!(f, "Version {version} is a delta of {} from {base}.", ByteSize(delta_bytes).display().si())?;
         let time = range(delivery_range);
         if self.from_history {
             write!(f, "Going by this fleet's last releases, it should arrive in {time}.")

@@ -162,7 +162,8 @@ impl Publish {
         let (digest, delta) = (packed.new.outline.model, &packed.new.delta);
         let epoch = ledger.trust().epoch();
         let manifest = Manifest { version, epoch, model: digest, delta: Some(delta.clone()), description };
-        let preview = Preview::new(&manifest, past.forecast(version, base, delta), &packed.files, &model);
+        let preview =
+            Preview::new(&manifest, past.forecast(version, Some(base), delta), &packed.files, &model);
         preview.forecast.warn_if_slow();
         super::fit::warn_if_unfitted(&model.files, delta.len, base, &packed.base_model, ledger);
         let mut concerns = review::concerns(ledger, &withdrawn, version, digest, &packed.files);
@@ -208,13 +209,14 @@ impl Publish {
         };
         let record = ledger.records().find(|record| record.content.release() == Some(release));
         let record = record.expect("a release comes from its manifest");
-        let (delta, base) = release.delta.as_ref().zip(ledger.base_of(release)).with_context(lost)?;
+        let (delta, base) = (release.delta.as_ref().with_context(lost)?, ledger.base_of(release));
         if past.releases.iter().any(|it| it.version == version && it.held_bytes == it.delta_bytes) {
             let mut bundle = BundleWriter::new(Vec::new(), ledger)?;
             bundle.record(record)?;
             station.submit(&bundle.finish()?[..])?;
         } else {
-            let packed = self.pack(&model, base, station, |_| delta.cut).with_context(lost)?;
+            let packed =
+                self.pack(&model, base.with_context(lost)?, station, |_| delta.cut).with_context(lost)?;
             ensure!(packed.new.delta == *delta, lost());
             self.deliver(record, &packed, past)?;
         }
@@ -285,9 +287,9 @@ impl Publish {
 }
 
 impl Past {
-    fn forecast(&self, version: Version, base: &Release, delta: &Delta) -> Forecast {
+    fn forecast(&self, version: Version, base: Option<&Release>, delta: &Delta) -> Forecast {
         let deliveries = self.fleet.as_ref().map_or(&[][..], |fleet| &fleet.history.deliveries);
-        Forecast::new(version, base.version, delta, self.radio, deliveries)
+        Forecast::new(version, base.map(|it| it.version), delta, self.radio, deliveries)
     }
 }
 
