@@ -26,6 +26,10 @@ pub fn etcd_address(harbour: &Harbour, place: u16) -> SocketAddrV4 {
 }
 
 fn start_etcd(harbour: &Harbour) -> Child {
+    start_etcd_with(harbour, &[])
+}
+
+fn start_etcd_with(harbour: &Harbour, more: &[&str]) -> Child {
     let [client, peer] = [0, 1].map(|place| etcd_address(harbour, place));
     let line = format!(
         "--data-dir data --listen-client-urls https://{client} --advertise-client-urls https://{client} \
@@ -34,6 +38,7 @@ fn start_etcd(harbour: &Harbour) -> Child {
     );
     let mut etcd = Command::new("etcd");
     etcd.args(line.split(' '))
+        .args(more)
         .current_dir(harbour.path("etcd"))
         .stderr(File::create(harbour.path("etcd/log")).unwrap());
     harbour.group.spawn(&mut etcd).expect("these tests need Debian's etcd-server")
@@ -122,6 +127,10 @@ impl Coast {
 
     pub fn restart_etcd(&mut self) {
         self.etcd = start_etcd(&self.harbour);
+    }
+
+    pub fn force_new_cluster(&mut self) {
+        self.etcd = start_etcd_with(&self.harbour, &["--force-new-cluster"]);
     }
 
     pub fn signal_etcd(&self, signal: Signal) {

@@ -1,0 +1,228 @@
+//! A shore that may lack a confirmed order or release signs no stage, takes no release, and says why.
+
+use driftnet_node::{
+    BundlePart,
+    wire::{Digest, Message},
+};
+use driftnet_release::{TrackName, Version};
+use driftnet_shore::{Alert, AuditAction, Order, Patience, Plan, Trouble, Unproven, notes_of_restore};
+
+use crate::{
+    shore_alone::{
+        fleet::{noise, one_file},
+        *,
+    },
+    three_shores::*,
+};
+
+fn mark_restored(shore: &mut ShoreAlone) {
+    shore.add_notes(notes_of_restore(&shore.notes(), 0, 7).0);
+}
+
+fn restored() -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    mark_restored(&mut shore);
+    shore.restart();
+    shore
+}
+
+/// As the daemon does.
+fn hand_in_a_release(shore: &mut ShoreAlone) {
+    let third = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+    let part = BundlePart { records: third.records, chunks: third.chunks };
+    shore.node.submit_as(shore.time(), part, OPERATOR.into());
+    shore.carry_out();
+}
+
+fn takes_a_release(shore: &mut ShoreAlone) -> bool {
+    hand_in_a_release(shore);
+    shore.wait(2);
+    shore.node.ledger().release(Version(3)).is_some()
+}
+
+#[test]
+fn no_timer_ends_a_restore() {
+    for hellos in [1, 100] {
+        let mut shore = restored();
+        for _ in 0..hellos {
+            shore.receive(Message::Hello(Digest(7)));
+            shore.wait(5);
+        }
+        shore.wait(300);
+        assert!(shore.view().restored && !takes_a_release(&mut shore));
+        assert_eq!(shore.view().may_be_old, Some(Unproven::Restored));
+        assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
+    }
+}
+
+#[test]
+fn a_restore_ends_once_most_boats_have_reported_and_none_names_a_later_version() {
+    let mut shore = restored();
+    assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
+    shore.hear(1..=BOATS / 2, |_| {});
+    assert_eq!(shore.view().may_be_old, Some(Unproven::FewBoats { agreeing: 100, boats: 200 }));
+    shore.hear([BOATS], |report| report.state.newest = Version(3));
+    shore.hear(1..BOATS, |_| {});
+    assert!(shore.order(Order::Promote(NEW)).unwrap().unwrap_err().contains("only 199 of 200 boats"));
+    assert!(shore.percent() == 0.0 && !takes_a_release(&mut shore));
+
+    shore.hear([BOATS], |_| {});
+    assert!(shore.percent() > 0.0);
+    shore.restart();
+    assert!(shore.view().may_be_old.is_none() && takes_a_release(&mut shore));
+}
+
+#[test]
+fn or_on_the_operators_word() {
+    let mut shore = restored();
+    assert_eq!(shore.order(Order::Vouch), Some(Ok(())));
+    shore.restart();
+    assert!(shore.view().audit.iter().any(|it| it.action == AuditAction::CaughtUp && it.who.is_some()));
+    assert!(takes_a_release(&mut shore));
+    assert!(shore.order(Order::Vouch).unwrap().unwrap_err().contains("nothing to vouch for"));
+}
+
+fn stop_all(coast: &mut ThreeShores) {
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+}
+
+#[test]
+fn on_an_empty_log_a_restore_ends_by_a_shore_that_kept_its_records() {
+    for is_one_kept in [false, true] {
+        let mut coast = ThreeShores::new();
+        stop_all(&mut coast);
+        coast.log = SharedLog::default();
+        mark_restored(&mut coast.shores[FIRST]);
+        coast.shores[WEST].lose_disk();
+        if !is_one_kept {
+            coast.shores[EAST].lose_disk();
+        }
+        for shore in ALL {
+            assert!(shore == FIRST || coast.view(FIRST).restored);
+            coast.start(shore, Reach::All);
+            coast.wait(40);
+        }
+        let expected = (!is_one_kept).then_some(Unproven::Restored);
+        ALL.into_iter().for_each(|shore| assert_eq!(coast.view(shore).may_be_old, expected));
+    }
+}
+
+/// `stale` misses a pause, which etcd then loses. Only that shore runs afterwards.
+fn after_a_lost_pause(stale: usize, keeps_one_member: bool) -> ThreeShores {
+    let mut coast = ThreeShores::new();
+    coast.log.members.ids = [1, 2, 3].into();
+    // No shore leads so soon after its start, so no stage comes before the pause.
+    ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    coast.order(stale, Order::Begin(NEW, Plan::default()));
+    coast.wait(2);
+    coast.set_reach(stale, Reach::Off);
+    let survivor = coast.log.clone();
+    coast.order(WEST, Order::Pause(NEW));
+    coast.wait(2);
+    stop_all(&mut coast);
+    coast.log = if keeps_one_member { survivor } else { SharedLog::default() };
+    coast.log.members.ids = if keeps_one_member { [3, 4, 5] } else { [1, 2, 3] }.into();
+    for _ in 0..2 {
+        coast.start(stale, Reach::All);
+        coast.wait(20);
+        hand_in_a_release(&mut coast.shores[stale]);
+        coast.wait(200);
+    }
+    assert_eq!(coast.shores[stale].percent(), 0.0, "a stage followed the pause");
+    assert!(coast.shores[stale].node.ledger().release(Version(3)).is_none());
+    assert!(coast.view(stale).alerts.iter().any(|alert| matches!(alert, Alert::Shore { .. })));
+    coast
+}
+
+#[test]
+fn a_log_that_may_have_lost_a_pause_waits_for_every_shore() {
+    for (stale, next, keeps_one_member) in [(EAST, FIRST, false), (FIRST, EAST, false), (EAST, FIRST, true)] {
+        let mut coast = after_a_lost_pause(stale, keeps_one_member);
+        coast.start(next, Reach::All);
+        coast.wait(20);
+        assert_eq!(
+            coast.view(stale).may_be_old,
+            Some(Unproven::Unmerged { awaited: vec![NAMES[WEST].into()] })
+        );
+        coast.start(WEST, Reach::All);
+        coast.wait(20);
+        assert!(coast.view(stale).rollout.unwrap().paused);
+
+        stop_all(&mut coast);
+        coast.start(stale, Reach::All);
+        coast.order(stale, Order::Resume(NEW));
+        coast.wait(15);
+        assert!(coast.shores[stale].percent() > 0.0, "the doubt came back");
+    }
+}
+
+#[test]
+fn or_for_the_operator() {
+    for keeps_one_member in [false, true] {
+        let mut coast = after_a_lost_pause(EAST, keeps_one_member);
+        coast.order(EAST, Order::Vouch);
+        coast.start(EAST, Reach::All);
+        coast.wait(15);
+        assert!(coast.shores[EAST].percent() > 0.0);
+    }
+}
+
+#[test]
+fn a_log_that_is_put_back_under_a_running_shore_is_in_doubt_too() {
+    let mut coast = ThreeShores::new();
+    coast.log.members.ids = [1, 2, 3].into();
+    coast.wait(3);
+    let old = coast.log.clone();
+    coast.order(EAST, hold(600));
+    coast.set_reach(WEST, Reach::Off);
+    coast.log = old;
+    coast.wait(20);
+    assert_eq!(coast.view(EAST).may_be_old, Some(Unproven::Unmerged { awaited: vec![NAMES[WEST].into()] }));
+    coast.start(WEST, Reach::All);
+    coast.wait(20);
+    assert_eq!(ALL.map(|shore| coast.view(shore).may_be_old), [None, None, None]);
+}
+
+#[test]
+fn members_can_be_replaced_in_turn_while_a_shore_is_off() {
+    let mut coast = ThreeShores::new();
+    coast.set_reach(EAST, Reach::Off);
+    for members in [&[1, 2, 3][..], &[1, 2], &[1, 2, 4], &[1, 4], &[1, 4, 5], &[4, 5], &[4, 5, 6]] {
+        coast.log.members.ids = members.iter().copied().collect();
+        coast.wait(3);
+        assert_eq!(coast.view(FIRST).may_be_old, None);
+    }
+}
+
+#[test]
+fn only_a_read_that_follows_the_question_proves_the_answer() {
+    for reach in [Reach::All, Reach::Nothing] {
+        let mut coast = ThreeShores::new();
+        coast.set_reach(EAST, reach);
+        let asked_at = coast.shores[EAST].time() + std::time::Duration::from_millis(1);
+        coast.shores[EAST].skip_to(asked_at);
+        coast.shores[EAST].node.begin_question(asked_at);
+        let may_answer = |patience| coast.shores[EAST].node.may_answer(asked_at, asked_at, patience);
+        assert_eq!([Patience::None, Patience::Brief].map(may_answer), [true, false]);
+        coast.wait(1);
+        let (now, east) = (coast.shores[EAST].time(), &mut coast.shores[EAST].node);
+        assert!(east.may_answer(now, asked_at, Patience::Brief));
+        assert_eq!(
+            east.answer(now, asked_at, TrackName::DEFAULT).unwrap().may_be_old.is_none(),
+            reach == Reach::All
+        );
+    }
+}
+
+#[test]
+fn a_member_of_etcd_that_stays_silent_raises_an_alert() {
+    let mut coast = ThreeShores::new();
+    let alert = Alert::Shore { name: "the etcd member at there".into(), trouble: Trouble::Unreachable };
+    for (silent, seconds, alerts) in
+        [(true, 20, false), (false, 2, false), (true, 20, false), (true, 15, true), (false, 2, false)]
+    {
+        coast.log.members.silent = Vec::from_iter(silent.then(|| "there".into()));
+        coast.wait(seconds);
+        assert_eq!(coast.view(FIRST).alerts.contains(&alert), alerts);
+    }
+}
