@@ -17,7 +17,7 @@ Only the last was built.
 
 It dates reports by the leader's boot, and polls the boats that it misses when it repeats the leader's list. It signs no stage. A shore that staged nothing on trial, such as an old one that has turned up, stands by as before.
 
-On real daemons, with twelve boats and a leader whose signer failed, the sick version was recalled after 6 s in two runs of two. Before, it was still live after 200 s.
+On real daemons, with twelve boats and a leader whose signer failed, the sick version was recalled after 6 s in two runs of two. Before, it was still live after 200 s. With no sickness, and with every boat falling alike, it recalled nothing in one run each.
 
 ## Cost, and what is left
 
