@@ -90,11 +90,11 @@ impl ExportContents {
         if let Some(why @ Unproven::Restored) = may_be_old {
             return Err(refusal(why));
         }
-        let (ledgers, in_demand) = (station.ledgers()?, station.about()?.deltas_in_demand);
+        let (ledgers, kept) = (station.ledgers()?, station.about()?.deltas_kept);
         let listed = station.every_status()?.into_iter().flat_map(|track| track.status.releases);
         let whole: BTreeSet<_> =
             listed.filter(|it| it.held_bytes == it.delta_bytes).map(|it| it.id).collect();
-        let releases = ledgers.iter().flat_map(|ledger| ledger.in_demand(in_demand).into_iter().rev());
+        let releases = ledgers.iter().flat_map(|ledger| ledger.in_demand(kept).into_iter().rev());
         let wanted = releases.filter(|release| wants_delta(release)).cloned();
         let (held, lacking) = wanted.partition(|release| whole.contains(&release.id().0.to_string()));
         Ok(Self { ledgers, held, lacking, may_be_old })

@@ -41,7 +41,7 @@ use self::{
     rollout::Judging,
     tracks::OtherTracks,
 };
-pub use self::{cluster::Patience, recovery::notes_of_restore};
+pub use self::{cluster::Patience, desk::Listed, recovery::notes_of_restore};
 use crate::{
     backhaul::Backhaul,
     delivery::Tracker,

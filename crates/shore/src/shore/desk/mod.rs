@@ -13,6 +13,7 @@ use driftnet_base::Time;
 use driftnet_node::{BundlePart, Ticket};
 use driftnet_release::{TrackName, Version};
 
+pub use self::introduced::Listed;
 use self::queue::{Pending, Queue};
 use super::Shore;
 use crate::{
@@ -209,6 +210,9 @@ impl Shore {
             }
             Order::Pause(version) => {
                 self.audit(under_way(version)?.version, AuditAction::Paused, Some(ticket))
+            }
+            Order::Resume(version) if self.state.track(self.track).steering.is_paused(version) => {
+                self.audit(version, AuditAction::Resumed, Some(ticket))
             }
             Order::Resume(version) => {
                 self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
