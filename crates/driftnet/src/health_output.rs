@@ -231,13 +231,6 @@ mod tests {
         }
     }
 
-    /// An open bug: the score then falls as this metric improves.
-    #[test]
-    #[should_panic(expected = "it is also taken for the score")]
-    fn a_lone_metric_in_which_lower_is_better_is_no_score() {
-        assert!(metrics("miss_rate = 0.2").len() == 1, "it is also taken for the score");
-    }
-
     #[test]
     fn what_is_unclear_is_quoted() {
         for (printed, wanted, complaint) in [

@@ -6,7 +6,7 @@
 //! - hardly more of its boats have fallen than of the others;
 //! - each of its pinned boats has tried the release.
 //!
-//! A boat that shows nothing is not well. Only a boat on `hold` leaves the count.
+//! A boat that shows nothing is not well. A boat on `hold` leaves the count, but is awaited if it is pinned.
 
 use crate::{
     Boat, Fault, Measurements, Metric, Reason, Runs, Shortfall,
@@ -36,7 +36,9 @@ enum Condition<'a> {
     Unheard,
     Unmeasured(&'a Metric),
     NoBaseline,
-    /// It cannot show a metric for an innocent reason: it has just restarted, or had switched before the metric was named.
+    /// It is well in all but a metric that was named after it had switched. The later boats must answer for that one.
+    WellSoFar,
+    /// It has just restarted, and cannot show its metrics yet.
     Excused,
 }
 
@@ -71,8 +73,9 @@ impl<'a, 'b> Checkup<'a, 'b> {
     pub fn result(&self) -> Result<(), Reason> {
         let Standings { scene, staged, unknown, moved_on, .. } = self.standings;
         let unknown_here = unknown.iter().filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S).count();
-        let in_contact = self.count(|it| it != Condition::Excused) + unknown_here;
-        let all = staged.len() + unknown.len() + moved_on;
+        let earlier = self.count(|it| it == Condition::WellSoFar);
+        let in_contact = self.count(|it| it != Condition::Excused) + unknown_here - earlier;
+        let all = staged.len() + unknown.len() + moved_on - earlier;
         let is_enough = |count: usize| is_nearly_all(count, in_contact) && 2 * count > all;
 
         let faulty = self.count(|it| it == Condition::Faulty);
@@ -150,9 +153,12 @@ impl<'a, 'b> Checkup<'a, 'b> {
         let Some(heard) = staged.boat.measurements.filter(|_| staged.has_soaked) else {
             return Condition::Unsoaked;
         };
-        let given = scene.plan.metrics.iter().filter(|metric| !heard.does_without(metric, scene.plan));
+        let own = scene.stages[staged.stage].plan;
+        let given = scene.plan.metrics.iter().filter(|metric| !heard.does_without(metric, scene.plan, own));
         let flaws = given.filter_map(|metric| self.flaw(staged, heard, metric));
-        match flaws.max_by_key(|&it| (it == Condition::Down, it.is_low(), it != Condition::Excused)) {
+        match flaws.max_by_key(|&it| {
+            (it == Condition::Down, it.is_low(), it != Condition::WellSoFar, it != Condition::Excused)
+        }) {
             Some(flaw) if flaw.is_low() => flaw,
             // A boat speaks when its scores change, so at the last stage its report stands, and the fleet is not polled.
             _ if !scene.is_last() && scene.fresh(staged.boat).is_none() => Condition::Unheard,
@@ -174,14 +180,7 @@ impl<'a, 'b> Checkup<'a, 'b> {
             }
             (false, _) => return Some(Condition::Unmeasured(metric)),
             (true, None) if own.metrics.iter().all(|it| it.name != metric.name) => {
-                return Some(Condition::Excused);
-            }
-            // The release has begun to give an optional metric, and is judged by the others.
-            (true, None)
-                if metric.is_optional_among(&own.metrics)
-                    && own.metrics.iter().any(|it| heard.baseline(&it.name, own.signed_at).is_some()) =>
-            {
-                return None;
+                return Some(Condition::WellSoFar);
             }
             (true, None) => return Some(Condition::NoBaseline),
         }
@@ -267,10 +266,14 @@ impl<'a, 'b> Checkup<'a, 'b> {
 
     /// The operator who promoted an earlier stage did without its pinned boats.
     fn awaits_a_pinned_boat(&self) -> bool {
-        let Standings { scene, staged, unknown, .. } = self.standings;
+        let Standings { scene, staged, .. } = self.standings;
         let mut pinned = scene.stages[scene.planned..].iter().flat_map(|stage| stage.plan.lots.pinned());
         pinned.any(|id| {
-            unknown.iter().any(|boat| boat.id == id)
+            scene
+                .case
+                .boats
+                .iter()
+                .any(|boat| boat.id == id && matches!(boat.runs, Runs::Unknown | Runs::Held))
                 || staged
                     .iter()
                     .any(|it| it.boat.id == id && !it.has_soaked && it.boat.runs != Runs::Rejected)

@@ -159,9 +159,13 @@ impl Measurements {
         self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
     }
 
-    /// Whether the metric is optional, and the boat has given it neither before a stage nor since.
-    pub(crate) fn does_without(&self, metric: &Metric, plan: &Plan) -> bool {
-        metric.is_optional_among(&plan.metrics) && self.series(Tag::of_metric(&metric.name)).is_none()
+    /// Whether the newest `plan`'s metric is optional, and the boat did not give it before its `own` stage. The release is
+    /// then judged by the other metrics, even if it has begun to give this one.
+    pub(crate) fn does_without(&self, metric: &Metric, plan: &Plan, own: &Plan) -> bool {
+        let has_baseline = |it: &Metric| self.baseline(&it.name, own.signed_at).is_some();
+        metric.is_optional_among(&plan.metrics)
+            && !has_baseline(metric)
+            && (!self.measures(&metric.name) || plan.metrics.iter().any(has_baseline))
     }
 
     /// Whether the boat measured before the stage, and has neither a value nor a fault since the span began.

@@ -44,8 +44,12 @@ fn with_comparable_baselines(scene: &Scene) -> Vec<(usize, Measurements)> {
         let minutes_late = median(rest().filter_map(|it| Some(it.since(tag)?.minutes_late.into()))) as u8;
         for metric in &scene.plan.metrics {
             let name = Tag::of_metric(&metric.name);
-            let baselines: Vec<_> = rest().filter_map(|it| it.before(name, tag)).collect();
-            let usual = (baselines.len() >= WITNESSES).then(|| median(baselines));
+            let usual_among = |counts: fn(&&Measurements) -> bool| {
+                let baselines: Vec<_> = rest().filter(counts).filter_map(|it| it.before(name, tag)).collect();
+                (baselines.len() >= WITNESSES).then(|| median(baselines))
+            };
+            // Boats that have fallen may run the sick release themselves. They show the weather only if all have.
+            let usual = usual_among(|it| it.fell_at_s.is_none()).or_else(|| usual_among(|_| true));
             for (_, boat) in &mut odd {
                 if let Some((own, usual)) = boat.before(name, tag).zip(usual) {
                     let worse = if metric.gain(own, usual) < 0.0 { usual } else { own };

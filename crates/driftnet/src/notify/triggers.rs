@@ -380,7 +380,8 @@ mod tests {
         fleet.audit[0].held_back = Some(held.into());
         assert_eq!(
             Triggers::since(0).look(&fleet, &[], Instant::now(), 200)[0].text,
-            "Version 2: rollout complete. Held back as a comparison until 1970-01-02T00:00:00Z: auk and 2 more"
+            "Version 2: rollout complete. Held back for now, as a comparison: auk and 2 more. \
+             That ends at 1970-01-02T00:00:00Z, if the version is still healthy"
         );
     }
 

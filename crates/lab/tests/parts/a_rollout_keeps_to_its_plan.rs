@@ -233,3 +233,14 @@ fn promote_completes_a_rollout_only_once_its_last_stage_is_stuck() {
     sea.order(Order::Promote(NEW));
     check!(sea, sea.is_complete() && sea.shore.view().rollout.is_none());
 }
+
+#[test]
+fn a_stage_waits_for_a_pinned_canary_that_is_on_hold() {
+    let mut sea = Sea::calm();
+    sea.on_hold = set(&[7]);
+    let mut sea =
+        sea.begin(Plan { picks: Picks { pin: names(&[7]), ..Picks::default() }, ..plan(NINE_CANARIES) });
+    check!(sea, !sea.reaches(25.0, 15 * MINUTE, well) && sea.alerts());
+    sea.on_hold.clear();
+    check!(sea, sea.reaches(25.0, 10 * MINUTE, well));
+}

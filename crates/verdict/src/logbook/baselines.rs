@@ -1,5 +1,7 @@
 //! What a boat compares each release with: its metrics on the version before, when it heard of the stage.
 
+use std::collections::BTreeMap;
+
 use driftnet_base::Time;
 
 use super::{Logbook, role::Staging, saved::Baseline};
@@ -10,11 +12,6 @@ use crate::{
 };
 
 impl Logbook {
-    /// The baseline from when the boat was staged for the newest release that has staged it.
-    pub(super) fn baseline(&self) -> Option<&Baseline> {
-        self.baseline_for(self.role.stagings.first()?)
-    }
-
     pub(super) fn baseline_for(&self, staging: &Staging) -> Option<&Baseline> {
         self.saved.baselines.iter().find(|it| it.stage == staging.stage())
     }
@@ -57,6 +54,45 @@ impl Logbook {
     }
 
     pub(super) fn fill_baselines(&mut self, now: Time) {
+        self.measure_baselines(now);
+        self.mend_baselines();
+    }
+
+    /// Applies what the boat has learnt since it measured its own baselines: that a release also watches another metric,
+    /// or that the version on which it measured is rolled back.
+    fn mend_baselines(&mut self) {
+        for staging in &self.role.stagings {
+            let Some(at) = self.saved.baselines.iter().position(|it| it.stage == staging.stage()) else {
+                continue;
+            };
+            let mut baseline = self.saved.baselines[at].clone();
+            let stint = self.saved.past.stints.iter().find(|it| Some(it.version) == baseline.version);
+            for &(tag, _) in &staging.metrics {
+                let missed = stint.filter(|_| baseline.mean(tag).is_none()).and_then(|it| it.mean(tag));
+                baseline.means.extend(missed.map(|mean| (tag, mean as f32)));
+            }
+            let measured_on = baseline.version;
+            if self.role.staging_of(measured_on).is_none()
+                && baseline.keep_what_was_better(|it| self.level_before(measured_on, it), &staging.metrics)
+                && self.saved.version == Some(staging.version)
+            {
+                // What the boat lacks of the earlier level, it had lost before it switched.
+                self.saved.fell_at_s.get_or_insert(0);
+                self.saved.past.inherited_gain = None;
+            }
+            self.has_changed |= baseline != self.saved.baselines[at];
+            self.saved.baselines[at] = baseline;
+        }
+    }
+
+    /// A metric's level on the newest version before this one that the boat did not doubt, a live one if there is any.
+    fn level_before(&self, version: Option<u64>, metric: Tag) -> Option<f64> {
+        let earlier = || self.saved.past.stints.iter().filter(|it| Some(it.version) < version);
+        let live = earlier().filter(|it| self.role.staging_of(Some(it.version)).is_some());
+        live.chain(earlier().rev()).find_map(|it| it.mean(metric))
+    }
+
+    fn measure_baselines(&mut self, now: Time) {
         // A boat that has lost its baseline must not take another on the release, which would then always look well.
         for reached in self.role.stagings.iter().filter(|it| Some(it.version) <= self.saved.version) {
             self.saved.baselines.iter_mut().for_each(|it| it.is_open &= it.stage != reached.stage());
@@ -72,9 +108,13 @@ impl Logbook {
         }
         let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
         let samples = self.samples.since(means[0].0, from).count().try_into().unwrap_or(u8::MAX);
-        let in_doubt = self
-            .version_in_doubt(now)
-            .and_then(|it| Some((it.is_for_everyone, self.baseline_for(it)?.clone())));
+        let in_doubt = self.version_in_doubt(now).map(|running| {
+            let before = |&metric: &Tag| {
+                let own = self.baseline_for(running).and_then(|it| it.mean(metric));
+                Some((metric, own.or_else(|| self.level_before(self.saved.version, metric))?))
+            };
+            (running.is_for_everyone, BTreeMap::from_iter(self.role.measured.iter().filter_map(before)))
+        });
         for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
             self.has_changed |= is_enough || samples <= FEWEST_IN_A_BASELINE;
             baseline.measure(&means, samples);
@@ -91,14 +131,14 @@ impl Logbook {
             if let Some((is_everywhere, before)) = &in_doubt
                 && (!is_everywhere || replaces_it_everywhere)
             {
-                baseline.keep_what_was_better(before, &next.metrics);
+                baseline.keep_what_was_better(|it| before.get(&it).copied(), &next.metrics);
             }
         }
     }
 
     /// The release that the boat runs, unless that has passed here. It has not if the boat is still soaking it, fell in
     /// the soak, or fell so lately that shore has yet to judge that.
-    fn version_in_doubt(&self, now: Time) -> Option<&Staging> {
+    pub(super) fn version_in_doubt(&self, now: Time) -> Option<&Staging> {
         let (running, ran_s) = (self.role.staging_of(self.saved.version)?, self.ran_s(now));
         let is_suspect = |at_s: u32| match at_s {
             0 => !running.is_for_everyone,
@@ -126,16 +166,23 @@ impl Logbook {
 }
 
 impl Baseline {
-    /// Goes back to the earlier baseline for each metric that has got worse since.
-    fn keep_what_was_better(&mut self, earlier: &Self, metrics: &[(Tag, Metric)]) {
+    /// Goes back to the earlier level of each metric that has got worse since. Returns whether any had.
+    fn keep_what_was_better(
+        &mut self,
+        earlier: impl Fn(Tag) -> Option<f64>,
+        metrics: &[(Tag, Metric)],
+    ) -> bool {
+        let mut has_gone_back = false;
         for (tag, mean) in &mut self.means {
             if let Some((_, metric)) = metrics.iter().find(|(it, _)| it == tag)
-                && let Some(before) = earlier.mean(*tag)
+                && let Some(before) = earlier(*tag)
                 && metric.gain(before, (*mean).into()) < STEADY_GAIN
             {
                 *mean = before as f32;
                 self.minutes_late = SinceStage::ANOTHER_VERSION;
+                has_gone_back = true;
             }
         }
+        has_gone_back
     }
 }

@@ -4,18 +4,26 @@
 
 mod baselines;
 mod clock;
+mod fall;
+mod past;
 mod role;
 mod samples;
 mod saved;
 mod usual;
 mod voice;
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use driftnet_base::{BoatId, Time, seconds};
 
 use self::{
     clock::ShoreClock,
+    past::Stint,
     role::Role,
     samples::{Samples, slot_of},
     saved::Baseline,
@@ -29,10 +37,9 @@ use crate::{
     Clock, MOST_METRICS, Measurements, Metric, Stage,
     constants::{
         BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, RECOVERY_S, SLOTS,
-        STEADY_GAIN, STILL_THERE_S, WINDOW_SLOTS,
+        STILL_THERE_S, WINDOW_SLOTS,
     },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
-    odds::is_beyond_noise,
 };
 
 /// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
@@ -56,8 +63,12 @@ pub struct Logbook {
     recovers_until: Time,
     /// Whether the latest sample was left out for that reason.
     is_still_low: bool,
+    /// The date to give the fall, if the scores are low for longer than that.
+    relapse_at_s: u32,
     samples: Samples,
     has_succeeded: bool,
+    /// Every metric that `health` has given in this start.
+    given: BTreeSet<Tag>,
     failures: Vec<Time>,
     /// The level of each of the role's metrics when the boat last reported.
     said: [Option<f64>; MOST_METRICS],
@@ -86,8 +97,10 @@ impl Logbook {
             loaded_at: None,
             recovers_until: now,
             is_still_low: false,
+            relapse_at_s: 0,
             samples: Samples::default(),
             has_succeeded: false,
+            given: BTreeSet::new(),
             failures: Vec::new(),
             said: [None; MOST_METRICS],
             has_told_of_soak: false,
@@ -127,6 +140,7 @@ impl Logbook {
 
     /// The detector has loaded the version with this number: at a start, or by a switch in either direction.
     pub fn note_load(&mut self, now: Time, version: u64) {
+        let left = self.saved.version.filter(|&last| last != version).map(|last| self.stint(now, last));
         self.saved.ran_s = self.ran_s(now);
         let had_faults = self.has_faults(now);
         // Nothing that was measured on a version that the boat has had to leave is the older version's.
@@ -137,17 +151,20 @@ impl Logbook {
             self.is_still_low = false;
         } else if self.saved.version != Some(version) {
             self.recovers_until = now;
-            // A boat that the older version did not help was down before this switch.
-            if std::mem::take(&mut self.is_still_low) {
-                self.saved.fell_at_s = Some(0);
-            }
         }
-        if let Some(last) = self.saved.version.replace(version).filter(|&last| last != version) {
+        self.saved.version = Some(version);
+        if let Some(left) = left {
             self.review_baselines(version, had_faults);
             self.samples.forget_usual();
-            let ran_s = self.saved.switch(last, version);
+            let resumed = self.saved.past.switch(left, version);
+            self.inherit_fall(now);
+            // A boat that the older version did not help was down before this switch, and its first samples show how far.
+            if std::mem::take(&mut self.is_still_low) {
+                (self.saved.fell_at_s, self.saved.past.inherited_gain) = (Some(0), None);
+            }
             self.begin_soak();
-            self.saved.ran_s = ran_s;
+            (self.saved.ran_s, self.relapse_at_s) =
+                resumed.map_or((0, 0), |it| (it.ran_s, it.date_of_a_fall()));
         }
         self.samples.forget(self.settling());
         self.loaded_at = Some(now);
@@ -171,9 +188,9 @@ impl Logbook {
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         self.has_succeeded = true;
+        self.given.extend(values.iter().map(|(name, _)| Tag::of_metric(name)));
         if self.is_still_low && now >= self.recovers_until {
-            // The boat has been low since before it came back to this version.
-            self.saved.fell_at_s = Some(0);
+            self.saved.fell_at_s = Some(self.relapse_at_s);
             self.has_changed = true;
         }
         self.is_still_low = now < self.recovers_until && self.is_below_baseline(values);
@@ -320,7 +337,13 @@ impl Logbook {
             slot_s: slot_s as u8,
             faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
-            series: self.role.metrics.iter().filter_map(series).collect(),
+            series: self
+                .role
+                .metrics
+                .iter()
+                .filter(|it| !self.is_false_score(it.0))
+                .filter_map(series)
+                .collect(),
             lost: self.lost.clone(),
         }
     }
@@ -355,10 +378,12 @@ impl Logbook {
     }
 
     /// Whether the latest sample lacks a metric that the running release is judged by, and that the boat had before it.
+    /// One that this start has never given may have gone with a new program or config, and is no fault of the model.
     fn has_lost_a_metric(&self, now: Time) -> bool {
         let Some(running) = self.role.staging_of(self.saved.version) else { return false };
         running.metrics.iter().any(|&(tag, _)| {
-            self.samples.since(tag, now).next().is_none()
+            self.given.contains(&tag)
+                && self.samples.since(tag, now).next().is_none()
                 && self.baseline_for(running).is_some_and(|it| it.mean(tag).is_some())
         })
     }
@@ -372,6 +397,14 @@ impl Logbook {
     fn has_faults(&self, now: Time) -> bool {
         self.failures.iter().filter(|&&at| now - at < self.memory()).count() + self.saved.crashes_ago_s.len()
             > 1
+    }
+
+    /// The boat's time on the version that it is leaving.
+    fn stint(&self, now: Time, version: u64) -> Stint {
+        let has_passed = self.version_in_doubt(now).is_none();
+        let means = if has_passed { self.samples.means(self.back(now, SLOTS as u32)) } else { Vec::new() };
+        let soak_s = self.role.staging_of(Some(version)).map_or(0, |it| it.soak_s);
+        Stint { version, ran_s: self.ran_s(now), soak_s, fell_at_s: self.saved.fell_at_s, means }
     }
 
     fn forget_troubles(&mut self) {
@@ -390,51 +423,11 @@ impl Logbook {
         self.voice.note_switch();
     }
 
-    /// A fall begins at a whole drop below the baseline, if that is beyond the boat's noise. It ends within half a drop,
-    /// so that noise does not restart it.
-    fn follow_fall(&mut self, now: Time) {
-        let (baseline, from) = (self.baseline(), self.back(now, WINDOW_SLOTS[0]));
-        let changes = self.own_metrics().iter().filter_map(|(tag, metric)| {
-            let (before, level) = (baseline?.mean(*tag)?, self.samples.mean(*tag, from)?);
-            Some((metric.gain(before, level), *tag, level - before))
-        });
-        let stands_out = |metric, change| {
-            let recent = self.samples.since(metric, self.back(now, WINDOW_SLOTS[0])).count() as f64;
-            let values = self.samples.since(metric, Time::default()).map(|(_, value)| value);
-            is_beyond_noise(change, values, [recent, baseline.map_or(1, |it| it.samples).into()])
-        };
-        let fell_at_s = match changes.min_by(|a, b| a.0.total_cmp(&b.0)) {
-            Some((-0.5.., ..)) => None,
-            Some((gain, metric, change))
-                if !self.has_fallen() && self.sureness(now) * gain <= -1.0 && stands_out(metric, change) =>
-            {
-                Some(self.ran_s(now).max(1))
-            }
-            _ => self.saved.fell_at_s,
-        };
-        self.has_changed |= fell_at_s != self.saved.fell_at_s;
-        self.saved.fell_at_s = fell_at_s;
-    }
-
     /// From 0 to 1. Just after a load the short window has few samples, so a change must be larger to stand out as far
     /// from their noise. Otherwise one boat in fifteen would raise an alarm on its first sample of a good release.
     fn sureness(&self, now: Time) -> f64 {
         let covered = now - self.back(now, WINDOW_SLOTS[0]) + self.sample_every.unwrap_or_default() / 2;
         (covered.as_secs_f64() / f64::from(WINDOW_SLOTS[0] * self.slot_s())).min(1.0).sqrt()
-    }
-
-    /// Whether any of these values is more than half a drop worse than before the boat was staged.
-    fn is_below_baseline(&self, values: &[(&str, f64)]) -> bool {
-        let gain = |&(name, value): &(&str, f64)| {
-            let (tag, metric) = self.own_metrics().iter().find(|(_, it)| it.name == name)?;
-            Some(metric.gain(self.baseline()?.mean(*tag)?, value))
-        };
-        values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
-    }
-
-    /// The metrics of the newest release that has staged the boat.
-    fn own_metrics(&self) -> &[(Tag, Metric)] {
-        self.role.stagings.first().map_or(&[], |it| &it.metrics)
     }
 
     /// The mean of each of the role's metrics over the short window.

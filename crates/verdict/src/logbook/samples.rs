@@ -71,6 +71,16 @@ impl Samples {
         (count > 0.0).then(|| sum / count)
     }
 
+    pub fn means(&self, from: Time) -> Vec<(Tag, f32)> {
+        self.metrics.keys().filter_map(|&metric| Some((metric, self.mean(metric, from)? as f32))).collect()
+    }
+
+    /// Whether `health` gives just these two metrics, and they have been equal in every run.
+    pub fn are_one(&self, metrics: [Tag; 2]) -> bool {
+        let [one, other] = metrics.map(|it| self.metrics.get(&it).map(|kept| &kept.recent));
+        self.metrics.len() == 2 && one.is_some() && one == other
+    }
+
     /// Forgets the values from this span, in which a version that has since been left was still settling.
     pub fn forget(&mut self, span: Range<Time>) {
         self.metrics.values_mut().for_each(|kept| kept.recent.retain(|(at, _)| !span.contains(at)));

@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::past::Past;
 use crate::{
     Clock, Metric,
     measurements::{SinceStage, Tag},
 };
-
-/// As many as a boat follows the stages of.
-const VERSIONS_REMEMBERED: usize = 8;
 
 /// What a restart must not cost a boat. It takes about 60 bytes with one metric.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,10 +20,8 @@ pub struct Saved {
     /// How long before the save each recent crash was. A boat cannot know how long it was then off.
     pub(super) crashes_ago_s: Vec<u32>,
     pub(super) baselines: Vec<Baseline>,
-    /// Each of the last few versions that the boat has moved on from, and how long it ran that. Version 0.2.0 does not
-    /// know this field, so the caller stores it after everything else.
     #[serde(skip)]
-    pub ran_before: Vec<(u64, u32)>,
+    pub past: Past,
 }
 
 /// A boat's metrics just before it heard of a stage. Neighbours hear of a stage together, so they share the weather.
@@ -66,16 +62,6 @@ impl Saved {
     pub(super) fn forget_crashes(&mut self, count: u8) {
         self.crashes_ago_s.drain(..self.crashes_ago_s.len().min(count.into()));
         self.baselines.iter_mut().for_each(|it| it.crashes = it.crashes.saturating_sub(count));
-    }
-
-    /// Notes a switch, and returns how long the boat has run the version before. A revert begins no new soak.
-    pub(super) fn switch(&mut self, from: u64, to: u64) -> u32 {
-        let ran_s =
-            self.ran_before.iter().find(|&&(version, _)| version == to).map_or(0, |&(_, ran_s)| ran_s);
-        self.ran_before.insert(0, (from, self.ran_s));
-        self.ran_before.retain(|&(version, _)| version < to);
-        self.ran_before.truncate(VERSIONS_REMEMBERED);
-        ran_s
     }
 }
 

@@ -1,6 +1,7 @@
 //! The verdict, through its public calls. `driftnet-lab verdicts` plays it in whole rollouts.
 
 mod a_boat_keeps_a_logbook;
+mod a_boat_remembers_each_version;
 mod a_sickness_of_some_boats;
 mod canaries_come_from_every_kind;
 mod evidence_names_its_release;

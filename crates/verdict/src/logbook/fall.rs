@@ -1,0 +1,112 @@
+//! Whether a boat has fallen, and since when. A fall belongs to the version that the boat runs, and is measured from that
+//! version's baseline, whatever has been staged since.
+
+use driftnet_base::Time;
+
+use super::{Logbook, role::Staging, saved::Baseline};
+use crate::{
+    Better, Metric,
+    constants::{RECOVERY_S, STEADY_GAIN, WINDOW_SLOTS},
+    measurements::Tag,
+    odds::is_beyond_noise,
+};
+
+/// How many times deeper than before a switch a fall must be just after it, to be the new version's. A storm that is still
+/// arriving seldom deepens so fast. See journal/312.
+const COLLAPSE: f64 = 3.0;
+
+/// The metric in which a boat has lost most.
+#[derive(Clone, Copy)]
+struct Loss {
+    metric: Tag,
+    gain: f64,
+    /// In the metric's own unit.
+    change: f64,
+}
+
+impl Logbook {
+    /// A fall begins at a whole drop below the baseline, if that is beyond the boat's noise. It ends within half a drop,
+    /// so that noise does not restart it. One from before the switch begins anew if most of it came with the switch.
+    pub(super) fn follow_fall(&mut self, now: Time) {
+        let from = self.back(now, WINDOW_SLOTS[0]);
+        let Some(Loss { metric, gain, change }) = self.worst(|it| self.samples.mean(it, from)) else {
+            return;
+        };
+        let inherited = self.saved.past.inherited_gain.unwrap_or(gain as f32);
+        let has_just_switched =
+            self.ran_s(now) <= self.role.settle.as_secs() as u32 + WINDOW_SLOTS[0] * self.slot_s();
+        let begins_at = match self.saved.fell_at_s {
+            None => -1.0,
+            Some(0) if has_just_switched => COLLAPSE * f64::from(inherited).min(-1.0),
+            Some(_) => f64::NEG_INFINITY,
+        };
+        let stands_out = || {
+            let recent = self.samples.since(metric, from).count() as f64;
+            let values = self.samples.since(metric, Time::default()).map(|(_, value)| value);
+            is_beyond_noise(change, values, [recent, self.yardstick().map_or(1, |(_, it)| it.samples).into()])
+        };
+        let fell_at_s = match gain {
+            STEADY_GAIN.. => None,
+            _ if self.sureness(now) * gain <= begins_at && stands_out() => Some(self.ran_s(now).max(1)),
+            // A fix that has had the time to help answers for the fall, since no boat may be left on the version before.
+            _ if self.saved.fell_at_s == Some(0)
+                && self.ran_s(now) >= RECOVERY_S
+                && self.saved.past.fell_in_a_soak() =>
+            {
+                Some(1)
+            }
+            _ => self.saved.fell_at_s,
+        };
+        self.has_changed |= fell_at_s != self.saved.fell_at_s;
+        self.saved.fell_at_s = fell_at_s;
+        self.saved.past.inherited_gain = (fell_at_s == Some(0)).then_some(inherited);
+    }
+
+    /// Call at a switch to a newer version, before the old one's samples are set aside. The new version inherits only
+    /// what the boat had lost against the new baseline.
+    pub(super) fn inherit_fall(&mut self, now: Time) {
+        self.follow_fall(now);
+        let from = self.back(now, WINDOW_SLOTS[0]);
+        // The mean lags behind a storm that has just begun.
+        let latest = self.worst(|it| Some(self.samples.since(it, from).next()?.1));
+        let gains = self.worst(|it| self.samples.mean(it, from)).into_iter().chain(latest);
+        // A boat that switches as it starts has no samples, and knows of no loss since that baseline.
+        let gain = gains.map(|it| it.gain as f32).fold(0.0, f32::min);
+        self.saved.past.inherited_gain = self.has_fallen().then_some(gain);
+    }
+
+    /// Whether any of these values is more than half a drop worse than before the boat was last staged.
+    pub(super) fn is_below_baseline(&self, values: &[(&str, f64)]) -> bool {
+        let gain = |&(name, value): &(&str, f64)| {
+            let newest = self.role.stagings.first()?;
+            let (tag, metric) = newest.metrics.iter().find(|(_, it)| it.name == name)?;
+            Some(metric.gain(self.baseline_for(newest)?.mean(*tag)?, value))
+        };
+        values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
+    }
+
+    /// A lone `miss_rate = 0.2` is also read as a score. It is none if a stage says that a lower value is better.
+    pub(super) fn is_false_score(&self, metric: Tag) -> bool {
+        let is_the_same = |(tag, it): &(Tag, Metric)| {
+            it.better == Better::Lower && *tag != metric && self.samples.are_one([metric, *tag])
+        };
+        metric == Tag::of_metric(Metric::SCORE) && self.role.metrics.iter().any(is_the_same)
+    }
+
+    fn worst(&self, level_of: impl Fn(Tag) -> Option<f64>) -> Option<Loss> {
+        let (staging, baseline) = self.yardstick()?;
+        let metrics = staging.metrics.iter().filter(|(tag, _)| !self.is_false_score(*tag));
+        let losses = metrics.filter_map(|(tag, metric)| {
+            let (before, level) = (baseline.mean(*tag)?, level_of(*tag)?);
+            Some(Loss { metric: *tag, gain: metric.gain(before, level), change: level - before })
+        });
+        losses.min_by(|a, b| a.gain.total_cmp(&b.gain))
+    }
+
+    /// The release that the boat runs, and its baseline. The factory's has none, so the newest staged one stands in.
+    fn yardstick(&self) -> Option<(&Staging, &Baseline)> {
+        let mut stagings =
+            self.role.staging_of(self.saved.version).into_iter().chain(self.role.stagings.first());
+        stagings.find_map(|it| Some((it, self.baseline_for(it)?)))
+    }
+}
