@@ -267,7 +267,8 @@ impl<'a> Tosses<'a> {
         for metric in &self.scene.plan.metrics {
             let subject = Subject::of(metric);
             let does_without = |group: &&&Group| {
-                group.drawn().measurements.is_some_and(|it| it.does_without(metric, self.scene.plan))
+                let own = self.scene.staging(group.drawn().id).map_or(self.scene.plan, |it| it.plan);
+                group.drawn().measurements.is_some_and(|it| it.does_without(metric, self.scene.plan, own))
             };
             let without = ripe.iter().filter(does_without).count();
             if without == ripe.len() {

@@ -37,15 +37,15 @@ impl Saved {
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        saved.logbook.ran_before = postcard::from_bytes(rest).unwrap_or_default();
+        saved.logbook.past = postcard::from_bytes(rest).unwrap_or_default();
         (Hash::of(body) == Hash(*hash)).then_some(saved)
     }
 
     /// Version 0.2.0 ignores what follows the fields that it knows.
     fn encode(&self) -> Vec<u8> {
-        let body = match &self.logbook.ran_before[..] {
-            [] => postcard::to_stdvec(self),
-            ran_before => postcard::to_stdvec(&(self, ran_before)),
+        let body = match &self.logbook.past {
+            past if *past == Default::default() => postcard::to_stdvec(self),
+            past => postcard::to_stdvec(&(self, past)),
         };
         body.expect("a Vec always has room")
     }
