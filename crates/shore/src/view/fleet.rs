@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ShoreView;
 use crate::{
     delivery::Delivery,
-    findings::{Alert, Finding},
+    findings::{Alert, Finding, Unproven},
     log::{Entry, History},
     orders::{Addressees, Rollout, Watch},
     timers::LATELY,
@@ -23,6 +23,9 @@ pub struct FleetView {
     pub recovered: bool,
     /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
     pub restored: bool,
+    /// Why all of this may be old, if it may. Shore then signs no stage and takes no new release.
+    #[serde(default)]
+    pub may_be_old: Option<Unproven>,
     pub alerts: Vec<Alert>,
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
@@ -142,6 +145,9 @@ pub struct BoatView {
     pub has_left: Vec<Version>,
     /// `heard_s_ago`, or with no report the time since shore started.
     pub quiet_s: u64,
+    /// Whether it is staged, and its neighbours say that it has fallen silent.
+    #[serde(default)]
+    pub is_lost: bool,
     /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
     /// The boat's score before the first stage of the version on trial.
@@ -166,7 +172,7 @@ impl BoatView {
 
     /// Whether the boat is out of contact.
     pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
-        delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
+        self.is_lost || delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
     }
 }
 
@@ -210,6 +216,7 @@ mod tests {
             report: None,
             heard_s_ago: Some(quiet_s),
             quiet_s,
+            is_lost: false,
             unhealthy: false,
             baseline: None,
             is_current: true,
