@@ -27,6 +27,8 @@ pub struct Case<'a> {
     pub boats: &'a [Boat<'a>],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.
     pub next_size: Option<usize>,
+    /// Whether a further stage is planned, and waits for the operator because of a gate or a pause.
+    pub is_gated: bool,
     /// Whether shore has already noted that the newest stage passed. Reports are then wanted only for a recall.
     pub has_passed: bool,
     /// Those of the last finding on the release.
@@ -103,6 +105,11 @@ impl<'a> Scene<'a> {
     /// Whether a stage for everyone has been signed.
     pub fn is_last(&self) -> bool {
         self.stages.iter().any(|stage| stage.boats.is_none())
+    }
+
+    /// Whether the newest stage has yet to pass, and no newer release can be troubling the boats.
+    pub fn is_first_trial(&self) -> bool {
+        !self.case.has_passed && self.case.newer.is_empty() && self.case.newer_rolled_back.is_empty()
     }
 
     /// The name by which reports know the stage with this index.

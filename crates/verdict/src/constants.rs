@@ -75,6 +75,19 @@ pub const OTHERS_MAY_FALL: f64 = 0.25;
 pub const MOST_OTHERS: usize = 32;
 /// One of the other boats has not had the same weather if it lost less than this share of what the staged boats did. A guess.
 pub const STEADY_SHARE: f64 = 0.25;
+/// Where both sides run the release, a fall counts once it has lasted this long, which is longer than a front takes to
+/// cross a group.
+pub const LASTING_S: u32 = 180;
+/// Falls that came with the switch count on more than one boat in this many. Fewer may be captured. As in version 0.1.0.
+pub const SWITCH_FALLS_ONE_IN: usize = 20;
+/// All the boats of a fleet this small are neighbours, since one radio reaches about as many.
+pub const ONE_NEIGHBOURHOOD: usize = 30;
+/// A large lot confirms a fault if one of its boats in this many has it, since a few always do. A guess.
+pub const CONFIRMING_ONE_IN: usize = 10;
+/// A boat that crashes this soon after each load died of loading. Nobody reboots a boat so fast. A guess.
+pub const LOADING_S: u32 = 5;
+/// Crashes that have ended are forgotten once a later lot has run for this many soaks without them. A guess.
+pub const REFUTING_SOAKS: u32 = 2;
 
 // The test for "healthy".
 
@@ -155,6 +168,10 @@ pub const LOST_AFTER_S: u32 = 120;
 pub const STILL_THERE_S: u32 = 60;
 /// A boat is away once it has missed two heartbeats, which come about every ten minutes.
 pub const AWAY_AFTER_S: u32 = 1500;
+/// Shore begins to alert for unheard boats this early, so that the operator has been told by the time that they are away.
+pub const MISSED_AFTER_S: u32 = AWAY_AFTER_S - 120;
+/// A boat that has had neither a value nor a failure for this long cannot start `health`. A guess.
+pub const UNMEASURED_S: u32 = 120;
 /// How long shore waits for an overdue answer before it draws more boats, and again before it alerts.
 pub const ANSWER_TIMEOUT_S: u32 = 180;
 /// A watched group reports unasked for this long after it has heard of its stage and the delta has passed.

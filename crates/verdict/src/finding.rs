@@ -78,6 +78,13 @@ pub enum Fault {
     Unmeasured,
 }
 
+impl Fault {
+    /// Whether a report says how often it has happened.
+    pub(crate) fn is_counted(self) -> bool {
+        matches!(self, Self::Crashes | Self::Recent)
+    }
+}
+
 /// A metric before the stage, and now. For faults, `now` is their number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Change {

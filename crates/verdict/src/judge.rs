@@ -3,14 +3,15 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Fault, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
-        MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SOONEST_ASK_S,
+        MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SOONEST_ASK_S,
     },
+    fresh_lot::Support,
     healthy::{Checkup, is_nearly_all},
-    lots::Tosses,
+    lots::{Charge, Tosses},
     neighbours::Neighbours,
     plain::Falls,
     rebase::rebased,
@@ -35,7 +36,6 @@ fn judge_like_with_like(case: &Case) -> Finding {
     let tosses = Tosses::new(&scene);
     let standings = Standings::new(&scene);
     let tally = standings.tally();
-    let mut charge = tosses.charge();
     let lots_decide = tosses.can_decide();
     let neighbours = Neighbours::new(&scene, &standings.others);
     let shortfalls = shortfalls(&standings, &neighbours);
@@ -48,17 +48,20 @@ fn judge_like_with_like(case: &Case) -> Finding {
         tally: &tally,
         lots_decide,
     };
+    let mut charge = tosses.charge(|evidence| judge.support(evidence));
     if !lots_decide {
         charge.suspects.extend(standings.falling());
     }
-    if let Some(falls) = judge.applies_plain_rule().then(|| standings.falls()).flatten() {
+    let falls = judge.applies_plain_rule().then(|| standings.falls()).flatten();
+    if let Some(falls) = falls.filter(|it| judge.support(&it.evidence) != Support::Refuted) {
         charge.suspects.extend(falls.needed);
         if falls.is_proven
             && !judge.can_be_confirmed(&falls.evidence)
-            && !judge.rests_on_pinned_crashes(&falls.evidence)
+            && judge.support(&falls.evidence) == Support::Stands
         {
             charge.recall.get_or_insert(falls.evidence);
         } else {
+            charge.needs_a_lot |= judge.support(&falls.evidence) == Support::NeedsALot;
             charge.doubt = Some((falls.evidence, BitSet::default()));
         }
     } else if !lots_decide && judge.most_are_down() {
@@ -66,17 +69,21 @@ fn judge_like_with_like(case: &Case) -> Finding {
         charge.suspects.extend(&standings.others);
     }
     let second_opinion = charge.doubt.as_ref().and_then(|(doubt, _)| judge.second_opinion(doubt));
-    let proven = second_opinion.as_ref().filter(|it| it.is_proven).map(|it| it.evidence.clone());
-    if let Some(evidence) = charge.recall.or(proven) {
+    let opinions: Vec<_> = second_opinion.into_iter().chain(standings.lasting_falls()).collect();
+    let proven = opinions.iter().find(|it| it.is_proven).map(|it| it.evidence.clone());
+    if let Some(evidence) = charge.recall.take().or(proven) {
         return Finding::bare(Verdict::Recall(evidence), tally);
     }
 
     let health = checkup.result();
     let is_well = health.is_ok();
-    let verdict = judge.verdict(judge.clear(health), charge.doubt, &charge.suspects);
-    charge.suspects.extend(second_opinion.into_iter().flat_map(|it| it.needed));
+    let verdict = judge.verdict(judge.clear(health), &charge);
+    charge.suspects.extend(opinions.into_iter().flat_map(|it| it.needed));
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
-    let alert = judge.alert(&verdict);
+    let alert = match &verdict {
+        Verdict::Wait(Reason::Doubt(doubt)) if charge.needs_a_lot => Some(Alert::Fallen(doubt.boats.clone())),
+        _ => judge.alert(&verdict),
+    };
     Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally, is_well, shortfalls }
 }
 
@@ -116,14 +123,9 @@ struct Judge<'a, 'b> {
 
 impl<'a> Judge<'a, '_> {
     /// The verdict on a release that is not to be recalled.
-    fn verdict(
-        &self,
-        cleared: Result<(), Reason>,
-        doubt: Option<(Evidence, BitSet)>,
-        suspects: &[&Boat],
-    ) -> Verdict {
+    fn verdict(&self, cleared: Result<(), Reason>, charge: &Charge) -> Verdict {
         let is_overdue = self.overdue_s() > 0;
-        match (doubt, cleared) {
+        match (charge.doubt.clone(), cleared) {
             (None, Ok(())) => Verdict::Promote,
             (None, Err(reason)) => {
                 let may_help = match reason {
@@ -139,9 +141,14 @@ impl<'a> Judge<'a, '_> {
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
             (Some((evidence, among)), cleared) => {
-                let have_answered = suspects.iter().all(|boat| self.scene.fresh(boat).is_some());
-                let wants_more = is_overdue
-                    || self.needs_more_boats(&evidence) && have_answered && self.newest_have_spoken();
+                let have_answered = charge.suspects.iter().all(|boat| self.scene.fresh(boat).is_some());
+                let wants_more = match self.support(&evidence) {
+                    _ if charge.needs_a_lot => true,
+                    Support::Fading => false,
+                    _ if is_overdue => true,
+                    Support::Lacking => false,
+                    _ => self.needs_more_boats(&evidence) && have_answered && self.newest_have_spoken(),
+                };
                 match wants_more.then(|| self.widening(among)).flatten() {
                     Some(widening) => Verdict::TossAgain(widening),
                     None if is_overdue && cleared.is_ok() && self.may_go_on(&evidence) => Verdict::Promote,
@@ -162,7 +169,6 @@ impl<'a> Judge<'a, '_> {
     /// Whether more boats could settle a doubt that the reports on their way will not. More would be harmed in vain.
     fn needs_more_boats(&self, doubt: &Evidence) -> bool {
         match doubt.rule {
-            Rule::Plain if self.rests_on_pinned_crashes(doubt) => true,
             Rule::Plain => self.can_be_confirmed(doubt) && self.standings.down() < FEWEST_ACCUSING,
             Rule::Lots { .. } | Rule::HeldBack { .. } => !self.most_are_down(),
         }
@@ -175,21 +181,11 @@ impl<'a> Judge<'a, '_> {
         self.lots_decide && self.scene.case.next_size.is_some() && is_nearly_all(well, self.tally.staged)
     }
 
-    /// Whether only boats that the operator chose have crashed, and shore can draw others or has done so. Pinned boats
-    /// may share a power supply, or be the ones that someone is working on.
-    fn rests_on_pinned_crashes(&self, evidence: &Evidence) -> bool {
-        let is_pinned = |&boat: &BoatId| {
-            self.scene.staging(boat).is_some_and(|it| it.plan.lots.is_by_hand() && !it.plan.lots.is_extra)
-        };
-        let has_crashed = |&boat: &BoatId| {
-            self.scene
-                .boat(boat)
-                .and_then(|it| it.measurements)
-                .is_some_and(|it| it.stages.iter().any(|it| it.crashes > 0))
-        };
-        matches!(evidence.fault, Some(Fault::Recent | Fault::Crashes))
-            && evidence.boats.iter().all(|boat| is_pinned(boat) && has_crashed(boat))
-            && (self.scene.plan.lots.is_extra || self.widening(BitSet::default()).is_some())
+    fn support(&self, evidence: &Evidence) -> Support {
+        if self.standings.is_a_late_minority(evidence) {
+            return Support::Lacking;
+        }
+        self.standings.support(evidence, || self.widening(BitSet::default()).is_some())
     }
 
     /// Whether lots cannot decide, or have not within the soak although most staged boats are down. They test each
@@ -294,11 +290,15 @@ impl<'a> Judge<'a, '_> {
         // A stage never grows into the next one, but a lone canary may always have a second beside it.
         let room = self.scene.case.next_size?.saturating_sub(1).max(self.scene.case.next_size?.min(2));
         let most = (planned + 2 * at_once).min(room).min(self.scene.case.boats.len().saturating_sub(1));
-        let added =
-            if among.is_empty() { at_once } else { at_once.min((among.len() / 5).max(FEWEST_ACCUSING)) };
+        let draws = self.scene.stages.len() - 1 - self.scene.planned;
+        let added = match self.standings.down() {
+            // One more fall would be enough for a recall.
+            down if down + 1 == FEWEST_ACCUSING && staged == FEWEST_ACCUSING => 1,
+            _ if among.is_empty() => (draws + 1) * at_once,
+            _ => at_once.min((among.len() / 5).max(FEWEST_ACCUSING)),
+        };
         let size = most.min(staged + added);
         let heard = self.scene.boats().filter(|boat| self.scene.fresh(boat).is_some()).count();
-        let draws = self.scene.stages.len() - 1 - self.scene.planned;
         (size > staged && draws < MOST_EXTRA_DRAWS && heard > at_once.min(self.scene.case.boats.len() / 2))
             .then_some(Widening { size, among })
     }
@@ -320,7 +320,7 @@ impl<'a> Judge<'a, '_> {
         }
         // A shore that hears nobody has a fault of its own, and blames no release for that.
         let (away, heard): (Vec<&Boat>, Vec<_>) =
-            self.scene.boats().partition(|boat| self.scene.unheard_s(boat) >= AWAY_AFTER_S);
+            self.scene.boats().partition(|boat| self.scene.unheard_s(boat) >= MISSED_AFTER_S);
         let away: Vec<_> =
             away.iter().map(|boat| boat.id).filter(|&id| self.scene.staging(id).is_some()).collect();
         (away.len() >= enough && !heard.is_empty()).then_some(Alert::Unheard(away))

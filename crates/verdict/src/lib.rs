@@ -7,10 +7,12 @@
 //! Each boat keeps a [`Logbook`], and puts its [`Measurements`] in its reports. Shore passes the latest of each boat to
 //! [`judge()`], which remembers nothing between calls but the [`Shortfall`]s that shore hands back to it.
 
+mod beside;
 mod case;
 mod constants;
 mod draw;
 mod finding;
+mod fresh_lot;
 mod group;
 mod healthy;
 mod judge;

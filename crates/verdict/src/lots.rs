@@ -11,7 +11,9 @@ use crate::{
         ACCUSING, DECISIVE_POWER, DOUBT_POWER, FEWEST_ACCUSING, GREATEST_WEIGHT, HUNCH_POWER, LAGGING_S,
         MISSING_IN_A_STORM, MISSING_TOSS, ODDS_TO_PASS,
     },
+    fresh_lot::Support,
     group::{Group, Reading},
+    healthy::is_nearly_all,
     odds::{bar, discounted, lone_factor, median, trimmed_sum, worst_run},
     probe::{Probe, Subject},
 };
@@ -32,6 +34,8 @@ pub struct Charge<'a> {
     pub recall: Option<Evidence>,
     /// With the boats among which the doubt lies.
     pub doubt: Option<(Evidence, BitSet)>,
+    /// Whether only a fresh lot stands between the doubt and a recall.
+    pub needs_a_lot: bool,
     /// The boats whose fresh reports might make a recall.
     pub suspects: Vec<&'a Boat<'a>>,
 }
@@ -90,7 +94,7 @@ impl<'a> Tosses<'a> {
         })
     }
 
-    pub fn charge(&self) -> Charge<'a> {
+    pub fn charge(&self, support: impl Fn(&Evidence) -> Support) -> Charge<'a> {
         let mut runs = Vec::new();
         let mut hunches = Vec::new();
         for probe in Probe::all(self.scene.plan) {
@@ -100,14 +104,18 @@ impl<'a> Tosses<'a> {
             runs.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &logs)));
             hunches.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &guesses)));
         }
-        let convicts = |run: &&Run| {
-            run.accusing >= FEWEST_ACCUSING && run.trimmed_share >= 1.0 && self.is_confirmed(run)
-        };
+        let proofs = runs.iter().filter(|run| run.accusing >= FEWEST_ACCUSING && run.trimmed_share >= 1.0);
+        let proofs: Vec<_> = proofs.map(|run| (run, support(&self.evidence(run)))).collect();
+        let standing = proofs.iter().filter(|(_, support)| *support == Support::Stands).map(|&(run, _)| run);
         let by_share = |a: &&Run, b: &&Run| a.share.total_cmp(&b.share);
-        // Two boats may be captured, so they earn a release one extra draw, and no more.
-        let has_drawn_again = self.scene.stages.iter().any(|stage| stage.plan.lots.is_extra);
-        let doubts =
-            |run: &&Run| run.share >= DOUBT_POWER && (run.accusing >= FEWEST_ACCUSING || !has_drawn_again);
+        // Two boats may be captured. They earn one extra draw for a stage that could not pass without them, and no more.
+        let staged = self.scene.stages.last().and_then(|it| it.boats).map_or(usize::MAX, BitSet::len);
+        let two_matter = !self.scene.plan.lots.is_extra && !is_nearly_all(staged.saturating_sub(2), staged);
+        let doubts = |run: &&Run| {
+            run.share >= DOUBT_POWER
+                && (run.accusing >= FEWEST_ACCUSING || two_matter)
+                && support(&self.evidence(run)) != Support::Refuted
+        };
         let doubt = runs.iter().filter(doubts).max_by(by_share);
         hunches.retain(|run| run.share >= HUNCH_POWER);
         // Asking is worth most where the odds are highest for each boat that must answer.
@@ -115,18 +123,11 @@ impl<'a> Tosses<'a> {
         hunches.sort_by_cached_key(|run| (-1e6 * worth(run)) as i64);
         Charge {
             // Of runs with the same odds, the short window's shows a recent fall undiluted.
-            recall: runs.iter().rev().filter(convicts).max_by(by_share).map(|run| self.evidence(run)),
+            recall: standing.rev().max_by(by_share).map(|run| self.evidence(run)),
             doubt: doubt.map(|run| (self.evidence(run), self.boats_about(run.groups))),
+            needs_a_lot: proofs.iter().any(|(_, support)| *support == Support::NeedsALot),
             suspects: hunches.iter().flat_map(|run| self.needed(run)).collect(),
         }
-    }
-
-    /// Boats that cannot start `health` may have run short of memory or files while they built the release, whatever is
-    /// in it. So that fault recalls only once an extra draw has shown it too.
-    fn is_confirmed(&self, run: &Run) -> bool {
-        let is_extra = |boat: &_| self.scene.staging(*boat).is_some_and(|it| it.plan.lots.is_extra);
-        run.probe.subject.fault() != Some(Fault::Unmeasured)
-            || self.evidence(run).boats.into_iter().filter(is_extra).count() >= FEWEST_ACCUSING
     }
 
     /// In a storm, counts a toss as missing unless all its boats have reported on the time in which the others accuse.
@@ -278,22 +279,19 @@ impl<'a> Tosses<'a> {
                     return None;
                 };
                 let (log, best) = comparison.in_favour(subject);
-                Some((
-                    log - [faults, Probe::short(subject)]
-                        .map(|probe| weigh(group, probe).0.max(0.0))
-                        .iter()
-                        .sum::<f64>(),
-                    best,
-                ))
+                let against = [faults, Probe::short(subject)].map(|probe| weigh(group, probe).0.max(0.0));
+                Some((log, against.iter().sum::<f64>(), best))
             };
-            let (logs, best): (Vec<_>, Vec<_>) = ripe.iter().filter_map(favour).unzip();
+            let (logs, against, best): (Vec<_>, Vec<_>, Vec<_>) = ripe.iter().filter_map(favour).collect();
             let measures =
                 |group: &&Group| group.drawn().measurements.is_some_and(|it| it.measures(&subject.name()));
             if !ripe.iter().any(measures) {
                 return Err(Reason::Unmeasured(subject.name()));
             }
             let needed = ODDS_TO_PASS.ln().min(best.iter().sum::<f64>() / 2.0);
-            if !is_most(logs.len() + without) || trimmed_sum(&logs, groups.len() - without) < needed {
+            // Liars may flatter a release, or slander it.
+            let [favour, against] = [&logs, &against].map(|it| trimmed_sum(it, groups.len() - without));
+            if !is_most(logs.len() + without) || favour - against < needed {
                 return Err(Reason::Inconclusive);
             }
         }

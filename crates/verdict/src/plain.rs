@@ -12,8 +12,9 @@ use driftnet_base::BoatId;
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LIARS_SHARE, MOST_OTHERS, MOST_WANTED,
-        OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN, STEADY_SHARE, WITNESSES,
+        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LASTING_S, LIARS_SHARE, LONGEST_SLOT_S,
+        LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, OTHERS_MAY_FALL, SICK_PART, SLOTS, STAY_SLOTS, STEADY_GAIN,
+        STEADY_SHARE, WITNESSES,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -30,15 +31,20 @@ pub struct Falls<'a> {
 }
 
 /// The two sides that the rule compares.
-struct Sides<'a, 'b> {
-    fallen: Vec<&'b Staged<'a>>,
+#[derive(Default)]
+pub struct Sides<'a, 'b> {
+    pub fallen: Vec<&'b Staged<'a>>,
     /// How many boats could have been among the fallen.
-    exposed: usize,
+    pub exposed: usize,
     /// So many falls are enough, whatever chance could explain.
-    enough: usize,
-    others: Vec<&'a Boat<'a>>,
+    pub enough: usize,
+    /// Whether fewer are enough if chance does not explain them.
+    pub heeds_chance: bool,
+    pub others: Vec<&'a Boat<'a>>,
     /// Whether the others heard of the stage at another time, and stand in because no boat heard of it with the staged.
-    is_makeshift: bool,
+    pub is_makeshift: bool,
+    /// Whether the sides are compared over minutes, and not only over the newest slots.
+    pub is_lasting: bool,
 }
 
 /// What both sides are measured by, so that they have had the same weather.
@@ -53,25 +59,31 @@ impl Sides<'_, '_> {
     fn matters(&self, fell: usize, others_fell: usize, others: usize) -> bool {
         let chance_without = |few: usize| chance_of(fell - few, self.exposed - few, others_fell, others);
         fell >= self.enough
-            || fell >= FEWEST_ACCUSING && chance_without(0) < CHANCE && chance_without(2) < CHANCE_WITHOUT_TWO
+            || self.heeds_chance
+                && fell >= FEWEST_ACCUSING
+                && chance_without(0) < CHANCE
+                && chance_without(2) < CHANCE_WITHOUT_TWO
     }
 }
 
 impl<'a> Standings<'a> {
     /// Applies the rule to the falls. `None` if they are too few, or if the other boats fell too.
     pub fn falls(&self) -> Option<Falls<'a>> {
-        self.sides().iter().filter_map(|sides| self.compare(sides)).max_by_key(|falls| falls.is_proven)
+        self.strongest(&self.sides())
+    }
+
+    pub fn strongest(&self, sides: &[Sides<'a, '_>]) -> Option<Falls<'a>> {
+        sides.iter().filter_map(|sides| self.compare(sides)).max_by_key(|falls| falls.is_proven)
     }
 
     /// Applies the rule to the boats that the lots accuse, against the rest of the fleet. Each good toss speaks for a
     /// release, so lots are slow to convict one that harms few boats. `None` unless more have clearly fallen than may be
     /// captured in the whole fleet.
     pub fn falls_among(&self, accused: &[BoatId]) -> Option<Falls<'a>> {
-        let is_clear = |fall: Fall| fall.at_s > 0 && !fall.is_slight && fall.subject.fault().is_none();
         let fallen: Vec<_> = self
             .staged
             .iter()
-            .filter(|it| accused.contains(&it.boat.id) && it.fall.is_some_and(is_clear))
+            .filter(|it| accused.contains(&it.boat.id) && it.fall.is_some_and(Fall::is_clear))
             .collect();
         if fallen.len() as f64 <= (LIARS_SHARE * self.scene.case.boats.len() as f64).ceil() {
             return None;
@@ -82,8 +94,9 @@ impl<'a> Standings<'a> {
             fallen,
             exposed: self.staged.len(),
             enough: usize::MAX,
+            heeds_chance: true,
             others,
-            is_makeshift: false,
+            ..Sides::default()
         })
     }
 
@@ -105,12 +118,18 @@ impl<'a> Standings<'a> {
         if is_weather || !sides.matters(may_have_fallen, 0, sides.others.len()) {
             return None;
         }
-        // One boat that goes silent has more likely sailed out of range.
-        let fewest = if subject.fault() == Some(Fault::Silence) { 2 } else { 1 };
+        // One boat that goes silent has more likely sailed out of range, and one that cannot start `health` has run short.
+        let fewest = if matches!(subject.fault(), Some(Fault::Silence | Fault::Unmeasured)) { 2 } else { 1 };
         let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
         // Noise makes no group of boats fall together, but it does make one or two.
         let is_sure = fell >= FEWEST_ACCUSING || sides.fallen.iter().all(|it| it.is_shown_fallen());
+        // Another boat that has gone silent cannot say so. An outage takes boats of both sides.
+        let unheard = sides.others.iter().filter(|boat| self.scene.unheard_s(boat) >= LOST_AFTER_S).count();
+        let is_outage = subject.fault() == Some(Fault::Silence)
+            && unheard > 0
+            && chance_of(fell, sides.exposed, unheard, sides.others.len()) >= CHANCE;
         let is_proven = others_are_steady
+            && !is_outage
             && is_sure
             && evidence.boats.len() >= fewest
             && sides.matters(fell, others_fell, others.len());
@@ -124,11 +143,22 @@ impl<'a> Standings<'a> {
         let is_comparable = self.heard_with(&sides.fallen, yardstick.stage);
         let (otherwise, alike): (Vec<&Staged>, Vec<_>) =
             sides.fallen.iter().partition(|it| self.is_down_otherwise(it, subject));
+        let others = sides.others.iter().filter(|boat| sides.is_makeshift || is_comparable(boat));
+        let (heard, others): (Vec<&Boat>, Vec<_>) =
+            others.filter_map(|&boat| Some((boat, self.change(boat, yardstick)?))).unzip();
+        // Faults that a boat had before it switched accuse the release only once they have ended on the old version.
+        let had_faults = |boat: &Boat| {
+            let since = boat.measurements.and_then(|it| it.since(yardstick.stage));
+            subject.fault().is_some_and(Fault::is_counted) && since.is_some_and(|it| it.had_faults)
+        };
+        let has_recovered = |(boat, change): &(&&Boat, &Change)| {
+            boat.runs == Runs::Older && had_faults(boat) && change.now < 1.0
+        };
+        let have_ended = heard.iter().zip(&others).filter(has_recovered).count() >= WITNESSES;
         let alike = alike.into_iter().filter(|it| is_comparable(&it.boat));
+        let alike = alike.filter(|it| !had_faults(it.boat) || have_ended);
         let (boats, changes): (_, Vec<_>) =
             alike.filter_map(|it| Some((it.boat.id, self.fall(it, yardstick)?))).unzip();
-        let others = sides.others.iter().filter(|boat| sides.is_makeshift || is_comparable(boat));
-        let others: Vec<_> = others.filter_map(|boat| self.change(boat, yardstick)).collect();
         let evidence = Evidence {
             rule: Rule::Plain,
             metric: subject.name(),
@@ -204,14 +234,9 @@ impl<'a> Standings<'a> {
         &self,
         exposed: &[&'b Staged<'a>],
         enough: usize,
-        mut others: Vec<&'a Boat<'a>>,
+        others: Vec<&'a Boat<'a>>,
         counts: impl Fn(Fall) -> bool,
     ) -> Sides<'a, 'b> {
-        let is_present = |boat: &&Boat| self.scene.unheard_s(boat) < AWAY_AFTER_S;
-        if others.iter().any(is_present) {
-            others.retain(is_present);
-        }
-        let step = others.len().div_ceil(MOST_OTHERS).max(1);
         let fallen: Vec<_> = exposed.iter().copied().filter(|it| it.fall.is_some_and(&counts)).collect();
         // A stage that has passed did so with the falls of its soak, and with the good soaks of the boats that have left.
         let is_known = |it: &&&Staged| it.fall.is_some_and(|fall| fall.at_s <= self.scene.plan.soak_s);
@@ -223,9 +248,20 @@ impl<'a> Standings<'a> {
             exposed: exposed.len() + soaked_well,
             // The last boat or two on a version are not most of its boats.
             enough: (enough + soaked_well / 2).max(FEWEST_ACCUSING.min(enough + self.left_well)),
-            others: others.into_iter().step_by(step).collect(),
-            is_makeshift: false,
+            heeds_chance: true,
+            others: self.sample(others),
+            ..Sides::default()
         }
+    }
+
+    /// The boats to ask, of these that the fallen could be compared with.
+    pub fn sample(&self, mut others: Vec<&'a Boat<'a>>) -> Vec<&'a Boat<'a>> {
+        let is_present = |boat: &&Boat| self.scene.unheard_s(boat) < AWAY_AFTER_S;
+        if others.iter().any(is_present) {
+            others.retain(is_present);
+        }
+        let step = others.len().div_ceil(MOST_OTHERS).max(1);
+        others.into_iter().step_by(step).collect()
     }
 
     /// A test for whether a boat heard of the stage at about the same time as most of these did. One that heard of it at
@@ -256,8 +292,11 @@ impl<'a> Standings<'a> {
         };
         let end = [&fallen, &others].into_iter().filter_map(|side| lower_quartile(side)).min();
         let slot_s = median(fallen.iter().chain(&others).map(|it| it.slot_s() as f64)) as i64;
+        let lasting_slots = i64::from(LASTING_S) / slot_s.max(LONGEST_SLOT_S.into());
+        let lasting_s = if sides.is_lasting { lasting_slots * slot_s } else { 0 };
         let until = |end: Option<i64>| {
-            stay(subject, end.map_or(0, |end| end - end.rem_euclid(slot_s.max(1))), slot_s)
+            let span = stay(subject, end.map_or(0, |end| end - end.rem_euclid(slot_s.max(1))), slot_s);
+            span.start.min(span.end - lasting_s)..span.end
         };
         let span = until(end);
         // Older reports of the other boats are of no use once the fallen boats' own no longer reach back that far.
@@ -282,9 +321,7 @@ impl<'a> Standings<'a> {
             return staged.fall.filter(|fall| fall.subject == *subject).map(|_| Change::count(1.0));
         }
         let heard = self.scene.fresh(staged.boat).filter(|it| it.end() >= span.end)?;
-        // The faults of a boat that had them before it switched hold a stage, but accuse no release.
-        let is_old = subject.fault().is_some() && heard.since(*stage)?.had_faults;
-        fall_in(*subject, heard, *stage, span.clone()).filter(|_| !is_old)
+        fall_in(*subject, heard, *stage, span.clone())
     }
 
     fn change(&self, other: &Boat<'a>, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
@@ -294,6 +331,9 @@ impl<'a> Standings<'a> {
         let counts = match subject {
             Subject::Fault(Fault::Recent) => {
                 change.now >= 1.0 || heard.loaded_at() <= span.start.midpoint(span.end)
+            }
+            Subject::Fault(Fault::Unmeasured) => {
+                change.now >= 1.0 || !heard.has_stopped_measuring(*stage, heard.last(2 * STAY_SLOTS))
             }
             Subject::Fault(_) => true,
             Subject::Metric(..) => heard.covers(span),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{
     Change, Fault, Measurements, Metric, Plan,
-    constants::{FIRST_FAULT, GRACE, GRAVE_FAULT, WINDOW_SLOTS},
+    constants::{FIRST_FAULT, GRACE, GRAVE_FAULT, UNMEASURED_S, WINDOW_SLOTS},
     measurements::Tag,
 };
 
@@ -51,8 +51,13 @@ impl<'a> Subject<'a> {
             Self::Metric(_, tag) => Change { before: boat.before(tag, stage)?, now: boat.mean(tag, span)? },
             Self::Fault(Fault::Recent) => Change::count(boat.faults(span)),
             Self::Fault(Fault::Crashes) => Change::count(boat.since(stage)?.crashes.into()),
-
-            Self::Fault(Fault::Rejection | Fault::Silence | Fault::Unmeasured) => Change::count(0.0),
+            Self::Fault(Fault::Unmeasured) => {
+                let span = boat.last(UNMEASURED_S.div_ceil(boat.slot_s() as u32).max(WINDOW_SLOTS[0]));
+                Change::count(
+                    (boat.loaded_at() <= span.start && boat.has_stopped_measuring(stage, span)).into(),
+                )
+            }
+            Self::Fault(Fault::Rejection | Fault::Silence) => Change::count(0.0),
         })
     }
 

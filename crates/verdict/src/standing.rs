@@ -48,7 +48,8 @@ pub struct Fall<'a> {
 
 impl<'a> Standings<'a> {
     pub fn new(scene: &'a Scene<'a>) -> Self {
-        let subjects = Subject::all(scene.plan).collect();
+        let counts = |it: &Subject| it.fault() != Some(Fault::Unmeasured) || scene.is_first_trial();
+        let subjects = Subject::all(scene.plan).filter(counts).collect();
         let staged_on = |runs| {
             scene.case.boats.iter().filter(move |boat| boat.runs == runs && scene.staging(boat.id).is_some())
         };
@@ -75,7 +76,11 @@ impl<'a> Standings<'a> {
                 Runs::This | Runs::Older if scene.witnesses(boat, &witnesses) >= WITNESSES => {
                     grave(Fault::Silence)
                 }
-                Runs::This => measured(&standings.subjects),
+                Runs::This => measured(&standings.subjects).map(|fall| match fall.subject.fault() {
+                    // No report says when `health` stopped, but the boat has yet to show a good soak.
+                    Some(Fault::Unmeasured) if stage >= scene.planned => Fall { at_s: 1, ..fall },
+                    _ => fall,
+                }),
                 _ => None,
             };
             let has_soaked = boat.runs == Runs::This && ran_s >= scene.plan.soak_s;
@@ -169,8 +174,7 @@ impl Staged<'_> {
     pub fn is_shown_fallen(&self) -> bool {
         let keeps_failing = |it: &Measurements| it.faults(it.last(FAULTS_STAY_SLOTS)) >= FAULTS_IN_A_FALL;
         if self.inherits_faults {
-            let is_counted =
-                |fall: Fall| matches!(fall.subject.fault(), Some(Fault::Recent | Fault::Crashes));
+            let is_counted = |fall: Fall| fall.subject.fault().is_some_and(Fault::is_counted);
             return self.fall.is_some_and(|fall| fall.is_shown() && !is_counted(fall));
         }
         self.fall.is_some_and(Fall::is_shown)
@@ -182,6 +186,11 @@ impl<'a> Fall<'a> {
     /// Whether to name the boat to the operator. A fault is a fact, but a low score may be noise.
     fn is_shown(self) -> bool {
         !self.is_slight || self.subject.fault().is_some()
+    }
+
+    /// Whether a metric fell on the release, by more than noise.
+    pub fn is_clear(self) -> bool {
+        self.at_s > 0 && !self.is_slight && self.subject.fault().is_none()
     }
 
     /// The first of these subjects in which the boat is down at the end of its report.
@@ -236,6 +245,7 @@ pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i6
             let is_low = |half| change(half).is_some_and(|it| subject.gain(it) <= -1.0);
             boat.covers(&span) && is_low(later) && is_low(earlier)
         }
+        Subject::Fault(Fault::Unmeasured) => whole.now >= 1.0,
         Subject::Fault(_) if whole.now < FAULTS_IN_A_FALL => false,
         Subject::Fault(Fault::Crashes) => {
             boat.faults(span) >= 1.0 && whole.now - boat.faults(boat.last(SLOTS as u32)) >= 2.0

@@ -76,12 +76,11 @@ def sicken_the_canaries_after_the_rollout(sea: Sea, *options: str) -> None:
         boat.write("score", "0.5")
 
 
-@trial(90, 94, boats=12)
-def a_sickness_that_shows_after_the_rollout_alerts_if_no_boat_is_held_back(sea: Sea) -> None:
-    """With no other boats to compare with, only a fall within the soak may recall."""
+@trial(20, 94, boats=12)
+def a_sickness_that_shows_after_the_rollout_is_recalled_with_no_holdback(sea: Sea) -> None:
     sicken_the_canaries_after_the_rollout(sea)
-    expect(not sea.was_told("in_doubt"), "shore alerted before the fall")
-    within(330, "an alert or a recall", lambda: sea.was_told("in_doubt") or sea.was_told("recalled"))
+    within(330, "it is recalled", lambda: not sea.is_live(2))
+    within(30, "every boat reverts", lambda: all(boat.has() == "v1" for boat in sea.boats))
 
 
 @trial(20, 94, boats=12)

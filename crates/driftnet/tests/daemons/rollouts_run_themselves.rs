@@ -98,7 +98,7 @@ fn a_health_command_that_cannot_be_run_blames_no_version() {
 
 /// Loading version 2 takes the command away.
 #[test]
-fn a_version_that_takes_the_health_command_away_goes_no_further_and_status_says_why() {
+fn a_version_that_takes_the_health_command_away_is_recalled_and_status_says_why() {
     let boats = ["auk", "brant", "coot", "dunlin"];
     let mut harbour = Harbour::new(&boats);
     for boat in boats {
@@ -113,10 +113,15 @@ fn a_version_that_takes_the_health_command_away_goes_no_further_and_status_says_
     harbour.wait_until("they score", || harbour.at_shore("status --boats").matches("0.950").count() == 4);
     harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 25,100 --soak 6s --pin auk --exclude dunlin");
-    harbour.wait_until("shore says why it waits", || {
-        let status = harbour.at_shore("status");
-        status.contains("report no score") && status.contains("On auk, `health` of version 2 failed")
-    });
+    let tries = || harbour.read("auk/log").matches("cannot run ./health").count();
+    let is_recalled = || harbour.count("auk", "heard_rollback", 2) > 0;
+    for enough in 1..=300 {
+        harbour.wait_until("it is tried again", || is_recalled() || tries() >= enough);
+    }
+    let audit = harbour.at_shore("status --audit");
+    assert!(is_recalled(), "{audit}");
+    assert!(audit.contains("could no longer start `health`"), "{audit}");
+    assert!(audit.contains("On auk, `health` of version 2 failed"), "{audit}");
     assert_eq!(harbour.count("dunlin", "activated", 2), 0);
 }
 

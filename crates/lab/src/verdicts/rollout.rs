@@ -174,6 +174,7 @@ impl Shore {
             newer: &[],
             newer_rolled_back: &[],
             still_fetching: &[],
+            is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: story.stages.get(self.step + 1).map(|&percent| cohort_size(story.boats, percent)),
             has_passed: self.is_complete,

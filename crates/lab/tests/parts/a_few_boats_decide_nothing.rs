@@ -276,11 +276,79 @@ fn the_earlier_stages_falling_late_is_no_recall_if_the_last_is_in_the_same_storm
 /// Shore looks for as long as boats run the version, so sooner or later chance alone puts a few falls together.
 #[test]
 fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() {
-    for (of_canaries, of_second, is_recalled) in [(2, 2, false), (5, 0, true), (0, 26, true)] {
+    for (of_canaries, of_second, is_recalled) in [(2, 2, false), (4, 12, false), (5, 0, true), (0, 26, true)]
+    {
         let mut sea = Sea::complete(plan(NINE_CANARIES));
         let first = sea.canaries();
         let second = sea.cohort(1).into_iter().filter(|boat| !first.contains(boat));
         let fallen: Vec<_> = first[..of_canaries].iter().copied().chain(second.take(of_second)).collect();
         check!(sea, sea.recalls(5 * MINUTE, down(&fallen)) == is_recalled, (of_canaries, of_second));
     }
+}
+
+/// Someone power-cycles these boats four times.
+fn reboot(sea: &mut Sea, boats: &[u16]) {
+    for _ in 0..4 {
+        sea.sail(50, well);
+        sea.restart_boats(boats.iter().copied());
+    }
+}
+
+#[test]
+fn reboots_of_the_canaries_cost_a_good_release_one_more_lot() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    let canaries = sea.canaries();
+    reboot(&mut sea, &canaries);
+    check!(sea, sea.sail_until(35 * MINUTE, well, Sea::is_complete).is_some());
+    check!(sea, sea.shore.cohorts.len() == 4 && !sea.recalls(10 * MINUTE, well));
+}
+
+#[test]
+fn under_a_gate_or_a_pause_they_hold_the_stage_and_alert() {
+    for (is_pinned, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+        let pin = if is_pinned { names(&[1, 70, 140]) } else { Vec::new() };
+        let picks = Picks { pin, ..Picks::default() };
+        let mut sea = Sea::rolling_out(Plan { gate: !is_paused, picks, ..plan(THREE_CANARIES) });
+        if is_paused {
+            sea.order(Order::Pause(NEW));
+        }
+        let canaries = sea.canaries();
+        (0..2).for_each(|_| reboot(&mut sea, &canaries));
+        check!(sea, !sea.is_recalled() && sea.alerts() && sea.percent() == 1.5, (is_pinned, is_paused));
+
+        // The next stage is a fresh lot.
+        sea.order(Order::Promote(NEW));
+        sea.sail(5, well);
+        let staged = sea.cohort(1);
+        reboot(&mut sea, &staged);
+        check!(sea, sea.is_recalled(), (is_pinned, is_paused));
+    }
+}
+
+#[test]
+fn canaries_that_sail_out_of_range_in_their_soak_recall_nothing() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    sea.sail(2 * MINUTE, well);
+    sea.dead = set(&sea.canaries()[..6]);
+    check!(sea, !sea.recalls(20 * MINUTE, well) && sea.percent() < 25.0 && sea.has_alerted());
+    sea.dead.clear();
+    check!(sea, sea.reaches(25.0, 10 * MINUTE, well));
+}
+
+#[test]
+fn a_release_that_kills_its_boats_in_their_soak_is_recalled_by_a_fresh_lot() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    for _ in 0..60 {
+        let staged = sea.running(NEW);
+        sea.dead = staged.into_iter().filter(|&boat| sea.boat(boat).ran_s >= 2 * MINUTE).collect();
+        sea.sail(10, well);
+    }
+    check!(sea, sea.is_recalled() && sea.percent() < 25.0);
+}
+
+#[test]
+fn a_gate_holds_up_no_recall_of_a_release_that_crashes_its_boats_as_they_load_it() {
+    let mut sea = Sea::rolling_out(gated(NINE_CANARIES));
+    sea.restarting = set(&sea.canaries());
+    check!(sea, sea.recalls(3 * MINUTE, well));
 }

@@ -1,4 +1,5 @@
-//! A `health` command that cannot be run counts against a release only once an extra draw has shown the same.
+//! A `health` command that cannot be run counts against a release once a fresh lot has shown the same, if
+//! there can be one.
 
 use crate::sea::*;
 
@@ -39,12 +40,17 @@ fn a_whole_fleet_that_runs_short_recalls_nothing_and_is_told_why() {
     }
 }
 
-/// A known limit: these are also the reports of a fleet that ran short of files or memory just then.
 #[test]
-#[should_panic(expected = "it was not recalled")]
 fn one_that_went_straight_to_every_boat_is_recalled_too() {
     let mut sea = Sea::rolling_out(plan(&[100.0]));
-    let is_recalled = sea.recalls(22 * MINUTE, cannot_run(Boat::is_new));
-    check!(sea, is_recalled || sea.alerts());
-    assert!(is_recalled, "it was not recalled");
+    check!(sea, sea.recalls(22 * MINUTE, cannot_run(Boat::is_new)));
+}
+
+#[test]
+fn and_so_is_one_that_was_staged_by_hand() {
+    for percent in [1.0, 4.5, 100.0] {
+        let mut sea = Sea::calm();
+        sea.stage(NEW, percent);
+        check!(sea, sea.recalls(8 * MINUTE, cannot_run(Boat::is_new)), percent);
+    }
 }

@@ -18,7 +18,7 @@ fn complete_and_then_silent(stage: usize) -> Sea {
 fn canaries_that_die_after_the_rollout_alert_however_many_die_with_them() {
     for last_to_die in 0..2 {
         let mut sea = complete_and_then_silent(last_to_die);
-        sea.sail(30 * MINUTE, well);
+        sea.sail(25 * MINUTE, well);
         check!(sea, sea.alerts(), last_to_die);
         sea.unheard = all_but(&[]);
         sea.sail(30 * MINUTE, well);
@@ -43,14 +43,14 @@ fn a_shore_that_hears_nobody_blames_no_version() {
 fn dead_canaries_are_missed_after_a_restart_of_shore_too() {
     let mut sea = complete_and_then_silent(0);
     sea.shore.restart();
-    sea.sail(30 * MINUTE, well);
+    sea.sail(25 * MINUTE, well);
     check!(sea, sea.alerts());
 }
 
 #[test]
 fn the_alert_for_dead_canaries_has_no_gap_after_a_restart_of_shore() {
     let mut sea = complete_and_then_silent(0);
-    sea.sail(30 * MINUTE, well);
+    sea.sail(25 * MINUTE, well);
     sea.shore.restart();
     for minute in 0..30 {
         sea.sail(MINUTE, well);

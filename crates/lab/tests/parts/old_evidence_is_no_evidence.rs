@@ -89,11 +89,22 @@ fn an_island_that_falls_in_a_late_soak_is_recalled_for_or_alerts_if_it_is_too_fe
     }
 }
 
-/// A known limit: the island was away when the lots were drawn, and so many boats may be captured.
 #[test]
-#[should_panic(expected = "the island was left on the sick version")]
 fn an_island_of_18_among_200_that_falls_in_a_late_soak_is_recalled_for() {
     assert!(after_a_late_soak(18).is_recalled(), "the island was left on the sick version");
+}
+
+#[test]
+fn so_is_one_that_fell_while_shore_was_down_for_the_whole_last_stage() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    check!(sea, sea.reaches(100.0, 15 * MINUTE, well));
+    let early = sea.cohort(1);
+    let island = sick(|boat| boat <= 24 && !early.contains(&boat));
+    sea.unheard = all_but(&[]);
+    sea.sail(20 * MINUTE, island);
+    sea.shore.restart();
+    sea.unheard.clear();
+    check!(sea, sea.recalls(5 * MINUTE, island));
 }
 
 #[test]
@@ -120,6 +131,18 @@ fn restarts_on_a_newer_version_are_not_held_against_its_fallback() {
     let is_back = |sea: &Sea| sea.running(Version(3)).is_empty();
     check!(sea, sea.sail_until(5 * MINUTE, well, is_back).is_some());
     sea.restarting.clear();
+    check!(sea, !sea.recalls(10 * MINUTE, well));
+}
+
+/// Half the fleet goes on restarting, whatever it runs, and never says what that is.
+#[test]
+fn nor_are_they_if_the_newer_version_was_staged_for_every_boat() {
+    let mut sea = Sea::complete(plan(NINE_CANARIES));
+    let newer = publish_a_third(&mut sea);
+    let early = sea.cohort(1);
+    sea.stage(newer, 100.0);
+    sea.sail(5, well);
+    sea.restarting = (1..=BOATS / 2).filter(|boat| !early.contains(boat)).collect();
     check!(sea, !sea.recalls(10 * MINUTE, well));
 }
 

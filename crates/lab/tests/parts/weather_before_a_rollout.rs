@@ -243,6 +243,17 @@ fn a_sick_release_that_goes_straight_to_every_boat_is_noticed() {
     }
 }
 
+#[test]
+fn it_is_noticed_with_no_holdback_too() {
+    for at_signing in [FAIR, STORM] {
+        let mut sea =
+            Sea::after(&[(FAIR, 60), (at_signing, 5)]).begin(Plan { hold_back: None, ..plan(&[100.0]) });
+        sea.sail(10 * MINUTE, scores(at_signing, STORM));
+        let is_noticed = sea.recalls(10 * MINUTE, scores(FAIR, STORM)) || sea.alerts();
+        check!(sea, is_noticed && !sea.is_complete(), at_signing);
+    }
+}
+
 /// Three canaries of nine are too few for a recall. The storm takes every other boat down to just their score.
 #[test]
 fn a_sick_release_does_not_pass_when_a_storm_makes_the_scores_meet() {

@@ -39,7 +39,6 @@ fn doubt_that_more_boats_do_not_settle_alerts_and_never_signs_the_next_stage() {
 }
 
 #[test]
-#[should_panic(expected = "too late")]
 fn a_version_that_keeps_health_from_starting_is_recalled_within_four_minutes() {
     for first in [1.5, 4.5, 25.0] {
         let mut sea = Sea::rolling_out(plan(&[first, 100.0]));
@@ -49,7 +48,6 @@ fn a_version_that_keeps_health_from_starting_is_recalled_within_four_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "too many")]
 fn a_third_canary_that_flatters_or_wavers_costs_one_more_boat() {
     for wavers in [false, true] {
         let mut sea = Sea::rolling_out(plan(THREE_CANARIES));
@@ -62,7 +60,6 @@ fn a_third_canary_that_flatters_or_wavers_costs_one_more_boat() {
 }
 
 #[test]
-#[should_panic(expected = "too late")]
 fn two_liars_among_nine_cost_a_good_release_no_time() {
     let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
     let liars = sea.canaries()[..2].to_vec();
@@ -93,7 +90,6 @@ fn two_liars_of_three_canaries_are_outvoted_by_six_fresh_ones() {
 }
 
 #[test]
-#[should_panic(expected = "too late")]
 fn canaries_that_go_silent_after_the_rollout_alert_within_25_minutes() {
     for (stage, restarts) in [(0, false), (1, false), (0, true)] {
         let mut sea = Sea::complete(plan(NINE_CANARIES));

@@ -151,6 +151,7 @@ fn canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall()
     let events = rollout("[40, 100]") + &restarts("canaries", 12, 1) + &restarts("same", 12, 100);
     let recalled_at = recalled_at(&beyond_a_relay("health = 0.5", &events, RECALLED));
     assert!(recalled_at < 900.0, "{recalled_at}");
+    beyond_a_relay("", &events, "rolled_back = []");
     beyond_a_relay("", &(rollout("[40, 100]") + &restarts(ONE_QUAY, 12, 101)), "rolled_back = []");
 }
 
@@ -178,10 +179,10 @@ fn also_if_one_of_those_canaries_never_lasts_until_it_has_switched() {
 
 #[test]
 fn a_good_release_is_not_recalled_because_boats_lose_power() {
-    let now_and_then = rollout("[25, 100]") + &restarts(ONE_QUAY, 40, 3);
+    let now_and_then = |boats| rollout("[25, 100]") + &restarts(boats, 40, 3);
     let on_every_version = rollout("[25, 100]") + &restarts("all", 40, 10);
     let as_before_it_came = restarts("all", 40, 3) + &rollout("[100]") + &restarts("all", 40, 10);
-    for events in [now_and_then, on_every_version, as_before_it_came] {
+    for events in [now_and_then("canaries"), now_and_then(ONE_QUAY), on_every_version, as_before_it_came] {
         harbour(12, "", &events, EVERYWHERE);
         beyond_a_relay("", &events, EVERYWHERE);
     }
@@ -272,12 +273,11 @@ fn a_rolled_back_version_sets_no_baseline_for_the_next() {
     }
 }
 
-/// Their neighbours sign that they have lost them, and no other boat has gone.
 #[test]
-fn a_release_whose_canaries_die_after_their_soak_goes_no_further_and_is_recalled() {
+fn a_release_whose_canaries_die_after_their_soak_goes_no_further_and_alerts() {
     let kill = event("at = '7m'", "kill", "boats = 'canaries'");
-    let expect = "rolled_back = [2]\never_ran_at_most = { version = 2, boats = 29 }";
-    harbour(30, "", &(rollout("[10, 70, 100]") + &kill), expect);
+    let expect = "rolled_back = []\never_ran_at_most = { version = 2, boats = 29 }";
+    assert!(alerted_at(&harbour(30, "", &(rollout("[10, 70, 100]") + &kill), expect)).is_finite());
 }
 
 #[test]
@@ -296,6 +296,12 @@ fn a_version_is_watched_though_a_newer_one_is_staged() {
         + &publish_3("at = '2m'", "")
         + &event("after = '0s'", "stage", "version = 3\npercent = 3");
     harbour(16, "health = 0.5\nsick_after = '3m'", &events, RECALLED);
+}
+
+#[test]
+fn restarts_of_the_canaries_alone_cost_a_few_more_boats_and_recall_nothing() {
+    let events = rollout("[25, 100]") + &restarts("canaries", 20, 6);
+    harbour(12, "", &events, EVERYWHERE);
 }
 
 #[test]

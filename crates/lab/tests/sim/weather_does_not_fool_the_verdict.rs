@@ -95,6 +95,9 @@ fn storms_at_every_stage_neither_recall_nor_hold_a_good_release() {
 fn storms_at_every_stage_hide_no_sick_release() {
     for radio in RADIOS {
         let expect = format!("{RECALLED}\never_ran_at_most = {{ version = 2, boats = 30 }}");
+        let at_once = roll_out(radio, 55, "health = 0.88", HOLD_BACK, &storms(), &expect);
+        let is_switch = |event: &Happening| matches!(event, Happening::Activated { .. });
+        assert!(at_once.history.iter().all(|line| !is_switch(&line.event) || line.t < 30.0 * 60.0));
         roll_out(radio, 55, "health = 0.88\nsick_after = '1m'", HOLD_BACK, &storms(), &expect);
     }
 }

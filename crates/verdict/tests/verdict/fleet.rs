@@ -35,14 +35,14 @@ pub struct Member {
 }
 
 impl Member {
-    /// The boat crashes, and is running the release again at once.
+    /// The boat crashes, and is running its version again at once.
     pub fn crash(&mut self, now: u32, stages: &[(Option<BitSet>, Plan)]) {
         let saved = self.logbook.take_unsaved(time(now)).expect("a boat in its soak has something to save");
         self.logbook = Logbook::new(time(now), self.id, Some(seconds(10)), saved);
         self.logbook.set_clock(time(now), Clock(now));
         self.logbook.follow(time(now), &[(2, &views(stages))]);
         self.logbook.note_crash(time(now));
-        self.logbook.note_load(time(now), 2);
+        self.logbook.note_load(time(now), if self.runs == Runs::This { 2 } else { 1 });
     }
 }
 
@@ -148,6 +148,7 @@ impl Fleet {
             newer: &[],
             newer_rolled_back: &[],
             still_fetching: &[],
+            is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,
             has_passed: self.has_passed,

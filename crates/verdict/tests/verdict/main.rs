@@ -4,6 +4,7 @@ mod a_boat_keeps_a_logbook;
 mod a_sickness_of_some_boats;
 mod canaries_come_from_every_kind;
 mod evidence_names_its_release;
+mod falls_beside_steady_neighbours;
 mod fleet;
 mod healthy_must_be_shown;
 mod lots_are_fair;

@@ -411,3 +411,42 @@ fn a_short_soak_draws_no_more_boats_while_its_pinned_canaries_score_low() {
         }
     }
 }
+
+#[test]
+fn earlier_power_cuts_excuse_crashes_only_while_the_boats_on_the_old_version_have_them_too() {
+    for cuts_go_on in [false, true] {
+        let mut fleet = Fleet::new(12);
+        for _ in 0..3 {
+            fleet.boats.iter_mut().for_each(|boat| boat.logbook.note_crash(time(fleet.now)));
+            fleet.sail(40, |_| WELL);
+        }
+        fleet.stage(10, &[], Style::ByHand);
+        let is_recalled = (0..15).any(|_| {
+            fleet.sail(40, |_| WELL);
+            for boat in &mut fleet.boats {
+                if boat.runs == Runs::This || cuts_go_on {
+                    boat.crash(fleet.now, &fleet.stages);
+                }
+            }
+            fleet.recall().is_some()
+        });
+        assert_eq!(is_recalled, !cuts_go_on);
+    }
+}
+
+#[test]
+fn an_outage_that_silences_other_boats_too_recalls_nothing() {
+    for (others_lost, is_recalled) in [(0, true), (3, false)] {
+        let mut fleet = Fleet::new(12);
+        fleet.stage(4, &[1, 2, 3, 12].map(BoatId), Style::ByHand);
+        fleet.sail(100, |_| WELL);
+        let (last_heard, is_lost) = (time(fleet.now), |boat: BoatId| boat.0 <= 3 + others_lost);
+        fleet.boats.iter_mut().for_each(|boat| boat.is_heard = !is_lost(boat.id));
+        fleet.sail(200, |_| WELL);
+        for boat in &mut fleet.boats {
+            boat.logbook.look_around(time(fleet.now), |mate| is_lost(mate).then_some(last_heard));
+        }
+        fleet.sail(10, |_| WELL);
+        assert_eq!(fleet.recall().is_some(), is_recalled);
+    }
+}

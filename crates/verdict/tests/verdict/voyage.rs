@@ -137,6 +137,7 @@ impl Voyage {
             newer: &self.views(|it| it > version && !self.rolled_back.contains(&it)),
             newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),
             still_fetching: &[],
+            is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: None,
             has_passed: self.passed.contains(&version),

@@ -16,6 +16,8 @@ use crate::{
 pub(super) struct Prospect {
     /// The share of the stage that shore would go on to by itself.
     pub next_percent: Option<f64>,
+    /// A further stage is planned, and waits for the operator.
+    pub is_gated: bool,
     /// The stage was found healthy before, and nothing waits for it to be found so again.
     pub has_passed: bool,
     /// When the release was last seen to be on its way.
@@ -66,6 +68,7 @@ impl Shore {
             still_fetching: &self.still_fetching(release, roster),
             boats: &boats,
             next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
+            is_gated: prospect.is_gated,
             has_passed: prospect.has_passed && !is_awaited && self.hears_most_of(&stages, &boats),
             shortfalls: self.shortfalls(release),
         });

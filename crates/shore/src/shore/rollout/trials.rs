@@ -197,13 +197,19 @@ impl Shore {
         let rollout = self.state.track(self.track).rollout().filter(|it| it.version == release.version);
         let next_percent =
             rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
+        let is_gated =
+            rollout.is_some_and(|it| !it.runs_itself() && it.percent_after(stage.percent).is_some());
         let in_transit_until = if self.is_in_transit(release, roster) {
             self.verdict_clock()
         } else {
             before.map(|before| before.prospect.in_transit_until).unwrap_or_default()
         };
-        let prospect =
-            Prospect { next_percent, has_passed: was_healthy && next_percent.is_none(), in_transit_until };
+        let prospect = Prospect {
+            next_percent,
+            is_gated,
+            has_passed: was_healthy && next_percent.is_none(),
+            in_transit_until,
+        };
         let (answer, mut finding) = self.try_case(release, prospect, roster);
         let alarm = before.map_or(Alarm::after(in_log), |before| before.alarm);
         // Silence is no all-clear, so a shore that hears no boat at all ends no alert.

@@ -1,0 +1,134 @@
+//! Lasting falls beside steady neighbours, which accuse a release even once those neighbours run it too.
+//!
+//! No lot chose the two sides, so chance cannot be reckoned. Instead the falls must follow the release in a way that weather
+//! does not: they came with each boat's own switch, or they struck most of a stage, or half the fleet.
+
+use driftnet_base::{BitSet, BoatMap};
+
+use crate::{
+    Draw, Evidence, Rule, Toss,
+    constants::{FEWEST_ACCUSING, LASTING_S, ONE_NEIGHBOURHOOD, SWITCH_FALLS_ONE_IN, WINDOW_SLOTS},
+    plain::{Falls, Sides},
+    standing::{Fall, Staged, Standings},
+};
+
+impl<'a> Standings<'a> {
+    /// What the plain rule makes of such falls, once the last stage has left too few boats on the old version.
+    pub fn lasting_falls(&self) -> Option<Falls<'a>> {
+        let scene = self.scene;
+        let lasting: Vec<_> = self.staged.iter().filter(|it| it.has_a_lasting_fall()).collect();
+        if !scene.is_last() || lasting.len() < FEWEST_ACCUSING {
+            return None;
+        }
+        let fleet = self.present().count();
+        let is_small = scene.case.boats.len() <= ONE_NEIGHBOURHOOD;
+        let part =
+            |test: &dyn Fn(&Staged) -> bool| Vec::from_iter(lasting.iter().copied().filter(|it| test(it)));
+        let mut sides = Vec::new();
+
+        let at_switch = part(&|it| self.fell_as_it_switched(it));
+        let ids: BitSet = at_switch.iter().map(|it| it.boat.id.0).collect();
+        let enough = scene.case.boats.len() / SWITCH_FALLS_ONE_IN + 1;
+        if at_switch.len() >= enough && self.are_beside_steady_boats(&at_switch, &ids, true) {
+            // An island that comes late has baselines of its own weather, and no other boat has.
+            let side = self.against_the_rest(at_switch, fleet, enough, |it| ids.contains(it.boat.id.0));
+            sides.push(Sides { is_makeshift: true, ..side });
+        }
+        for stage in 0..scene.planned {
+            let size = scene.stages[stage].boats.map_or(usize::MAX, BitSet::len);
+            let fallen = part(&|it| it.stage <= stage);
+            if fallen.len() > size / 2 && self.are_beside_steady_boats(&fallen, &BitSet::default(), true) {
+                sides.push(self.against_the_rest(fallen, size, size / 2 + 1, |it| it.stage <= stage));
+            }
+        }
+        let half = (fleet + self.moved_on).div_ceil(2);
+        // A storm over the whole fleet often spares a few boats.
+        let spared = self.scene.boats().count() - self.down();
+        if lasting.len() >= half
+            && spared >= FEWEST_ACCUSING.max(half.div_ceil(2))
+            && (is_small || self.are_beside_steady_boats(&lasting, &BitSet::default(), false))
+            && !self.others_show_weather()
+        {
+            sides.push(self.against_the_rest(lasting.clone(), fleet, half, Staged::has_a_lasting_fall));
+        }
+        sides.retain(|it| !it.others.is_empty());
+        self.strongest(&sides)
+    }
+
+    /// Whether the evidence is of boats that fell after a good soak in a complete rollout, and that are neither most of a
+    /// lot nor half the fleet. Shore looks for as long as they run the version, so chance will put a few falls together.
+    pub fn is_a_late_minority(&self, evidence: &Evidence) -> bool {
+        let scene = self.scene;
+        let fell_at_s = |id| scene.boat(id)?.measurements?.fell_at_s;
+        let is_down = |id| evidence.boats.contains(&id) || fell_at_s(id).is_some();
+        let is_most =
+            |draw: &Draw| 2 * draw.tosses.iter().filter(|it| is_down(it.drawn)).count() > draw.tosses.len();
+        let in_soak =
+            evidence.boats.iter().filter(|&&id| fell_at_s(id).is_some_and(|it| it <= scene.plan.soak_s));
+        scene.case.has_passed
+            && scene.is_last()
+            && evidence.fault.is_none()
+            && !matches!(evidence.rule, Rule::HeldBack { .. })
+            && 2 * in_soak.count() <= evidence.boats.len()
+            && 2 * self.down() < self.present().count()
+            && !scene.stages.iter().flat_map(|it| &it.plan.lots.draws).any(is_most)
+    }
+
+    /// Compares the fallen boats with all that are not `exposed` in the same way.
+    fn against_the_rest<'b>(
+        &self,
+        fallen: Vec<&'b Staged<'a>>,
+        exposed: usize,
+        enough: usize,
+        is_exposed: impl Fn(&Staged<'a>) -> bool,
+    ) -> Sides<'a, 'b> {
+        let rest = self.staged.iter().filter(|it| !is_exposed(it)).map(|it| it.boat);
+        let others = self.sample(rest.chain(self.others.iter().copied()).collect());
+        Sides {
+            fallen,
+            exposed,
+            enough: enough.max(FEWEST_ACCUSING),
+            others,
+            is_lasting: true,
+            ..Sides::default()
+        }
+    }
+
+    /// Whether the boat was down as soon as it had measured the release for the short window.
+    fn fell_as_it_switched(&self, staged: &Staged) -> bool {
+        let slot_s = staged.boat.measurements.map_or(0, |it| it.slot_s() as u32);
+        let first_s = self.scene.plan.settle().as_secs() as u32 + WINDOW_SLOTS[0] * slot_s;
+        staged.fall.is_some_and(|fall| fall.at_s <= first_s.min(self.scene.plan.soak_s))
+    }
+
+    /// Whether most of the fallen boats have a mate in their smallest group that has not fallen. The `left_out` boats tell
+    /// nothing of the weather, and `if_alone` is the answer for a boat with no other mate.
+    fn are_beside_steady_boats(&self, fallen: &[&Staged], left_out: &BitSet, if_alone: bool) -> bool {
+        let draws = self.scene.stages.iter().flat_map(|it| &it.plan.lots.draws);
+        let mut tosses: Vec<_> = draws.flat_map(|it| &it.tosses).collect();
+        tosses.sort_by_key(|toss| std::cmp::Reverse(toss.controls.len()));
+        let mut groups = BoatMap::<&Toss>::default();
+        for toss in tosses {
+            toss.members().for_each(|member| _ = groups.insert(member, toss));
+        }
+        let staged = self.staged.iter().filter(|it| it.fall.is_some()).map(|it| it.boat);
+        let others = self.others.iter().copied().filter(|boat| self.falls_of(boat).next().is_some());
+        let down: BitSet = staged.chain(self.falling()).chain(others).map(|boat| boat.id.0).collect();
+        let is_beside = |it: &&&Staged| {
+            let group = groups.get(it.boat.id).into_iter().flat_map(|toss| toss.members());
+            let mates = group.filter(|&id| id != it.boat.id && !left_out.contains(id.0));
+            let mates = mates.filter(|&id| self.scene.boat(id).is_some_and(|it| it.measurements.is_some()));
+            mates.map(|id| !down.contains(id.0)).reduce(|one, other| one || other).unwrap_or(if_alone)
+        };
+        2 * fallen.iter().filter(is_beside).count() > fallen.len()
+    }
+}
+
+impl Staged<'_> {
+    /// Only a metric counts, since power cuts and broken hardware give faults to some boats and not to their neighbours.
+    fn has_a_lasting_fall(&self) -> bool {
+        let ran_s = self.boat.measurements.map_or(0, |it| it.ran_s);
+        let has_lasted = |fall: Fall| fall.is_clear() && ran_s.saturating_sub(fall.at_s) >= LASTING_S;
+        self.fall.is_some_and(has_lasted)
+    }
+}

@@ -1,0 +1,83 @@
+//! Lasting falls accuse a release if the boats beside them are steady, even if those run it too.
+
+use driftnet_verdict::*;
+
+use crate::fleet::{Fleet, Member, WELL};
+
+const ROLLOUT: Style = Style::Rollout { hold_back: 0 };
+
+/// Every boat has run the release well for an hour.
+fn long_after(stages: &[usize]) -> Fleet {
+    let mut fleet = Fleet::new(stages[stages.len() - 1]);
+    for &size in stages {
+        fleet.stage(size, &[], if stages.len() == 1 { Style::ByHand } else { ROLLOUT });
+        fleet.sail(300, |_| WELL);
+    }
+    fleet.has_passed = true;
+    fleet.sail(3600, |_| WELL);
+    fleet
+}
+
+fn recalls(fleet: &mut Fleet, span_s: u32, falls: impl Fn(&Member) -> bool) -> bool {
+    (0..span_s / 10).any(|_| {
+        fleet.sail(10, |boat| if falls(boat) { 0.5 } else { WELL });
+        fleet.recall().is_some()
+    })
+}
+
+#[test]
+fn a_late_fall_of_half_the_fleet_is_recalled() {
+    for stages in [&[6][..], &[12], &[3, 12], &[9, 30], &[6, 50, 200]] {
+        assert!(recalls(&mut long_after(stages), 330, |boat| boat.id.0 % 2 == 0), "{stages:?}");
+    }
+}
+
+#[test]
+fn so_is_a_late_fall_of_most_of_a_stage() {
+    for stages in [&[6, 12][..], &[4, 12], &[9, 30], &[27, 225, 900]] {
+        let mut fleet = long_after(stages);
+        let canaries = fleet.stages[0].0.clone().unwrap();
+        assert!(recalls(&mut fleet, 330, |boat| canaries.contains(boat.id.0)), "{stages:?}");
+    }
+}
+
+#[test]
+fn a_late_fall_of_fewer_boats_only_alerts() {
+    for stages in [&[12][..], &[9, 30], &[6, 50, 200]] {
+        let mut fleet = long_after(stages);
+        assert!(!recalls(&mut fleet, 900, |boat| boat.id.0 % 3 == 0), "{stages:?}");
+        assert!(fleet.finding().alert.is_some());
+    }
+}
+
+#[test]
+fn a_storm_over_half_of_a_large_fleet_leaves_no_steady_neighbours() {
+    for stages in [&[200][..], &[6, 50, 200]] {
+        assert!(!recalls(&mut long_after(stages), 900, |boat| boat.id.0 <= 120), "{stages:?}");
+    }
+}
+
+#[test]
+fn a_front_that_reaches_the_other_half_two_minutes_later_recalls_nothing() {
+    let mut fleet = long_after(&[12]);
+    assert!(!recalls(&mut fleet, 120, |boat| boat.id.0 % 2 == 0));
+    assert!(!recalls(&mut fleet, 900, |_| true));
+    assert!(!recalls(&mut fleet, 120, |boat| boat.id.0 % 2 == 1));
+    assert!(!recalls(&mut fleet, 600, |_| false));
+}
+
+#[test]
+fn falls_that_came_with_the_switch_recall_once_they_are_more_than_a_twentieth() {
+    for (fallen, is_recalled) in [(10, false), (11, true)] {
+        let mut fleet = Fleet::new(200);
+        fleet.stage(200, &[], Style::ByHand);
+        assert_eq!(recalls(&mut fleet, 600, |boat| boat.id.0 <= fallen), is_recalled);
+    }
+}
+
+#[test]
+fn a_storm_that_spares_a_few_boats_recalls_nothing() {
+    for (boats, spared) in [(12, 2), (30, 7)] {
+        assert!(!recalls(&mut long_after(&[boats]), 900, |boat| boat.id.0 > spared), "{boats}");
+    }
+}
