@@ -98,6 +98,8 @@ pub enum Message {
     InstalledOnTracks(Vec<(TrackName, Vec<Version>)>),
     /// A signed [`Summary`](driftnet_release::Summary) of one track's rollbacks.
     Summary(Bytes),
+    /// The digest of my records of releases that are in service outside the window, and some of those records.
+    OlderInventory(Digest, Vec<RecordTag>),
 }
 
 impl<M: Protocol> From<M> for Message {
@@ -139,7 +141,7 @@ impl Message {
 /// draw a hundred answers, or be its own witness.
 pub(crate) fn repeats_a_kind(messages: &[Message]) -> bool {
     messages.iter().enumerate().any(|(at, message)| {
-        !matches!(message, Message::FloodedReport(_) | Message::Piece(_))
+        !matches!(message, Message::FloodedReport(_) | Message::Piece(_) | Message::Summary(_))
             && messages[..at].iter().any(|earlier| earlier.is_same_kind(message))
     })
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ShoreView;
 use crate::{
     delivery::Delivery,
-    findings::{Alert, Finding},
+    findings::{Alert, Finding, Unproven},
     log::{Entry, History},
     orders::{Addressees, Rollout, Watch},
     timers::LATELY,
@@ -23,6 +23,9 @@ pub struct FleetView {
     pub recovered: bool,
     /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
     pub restored: bool,
+    /// Why all of this may be old, if it may. Shore then signs no stage and takes no new release.
+    #[serde(default)]
+    pub may_be_old: Option<Unproven>,
     pub alerts: Vec<Alert>,
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
@@ -66,6 +69,15 @@ impl FleetView {
         self.trial.as_ref().filter(|trial| trial.version == version)
     }
 
+    /// The enrolled boats that the version on trial holds back, if that is this version and there are any.
+    pub fn held_back(&self, version: Version) -> Option<HeldBack> {
+        let trial = self.trial_of(version)?;
+        let held = || self.boats.iter().filter(|boat| trial.held_back.binary_search(&boat.id).is_ok());
+        let boats = held().take(100).map(|boat| boat.name.clone()).collect();
+        let until_unix_s = self.unix_s.saturating_add(trial.held_for_s?.into());
+        Some(HeldBack { count: held().count(), boats, until_unix_s }).filter(|it| it.count > 0)
+    }
+
     /// The rollout under way, if it is of this version.
     pub fn rollout_of(&self, version: Version) -> Option<&Rollout> {
         self.rollout.as_ref().filter(|rollout| rollout.version == version)
@@ -94,6 +106,19 @@ pub struct TrialView {
     pub held_back: Vec<BoatId>,
     /// How much longer they stay. At zero they wait for the version to be found healthy.
     pub held_for_s: Option<u32>,
+    /// Whether the version is paused, which it can be after its rollout. Its held-back boats then wait for `resume` too.
+    #[serde(default)]
+    pub paused: bool,
+}
+
+/// The boats that a complete rollout has left on their old version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    pub count: usize,
+    /// The names of the first hundred.
+    pub boats: Vec<String>,
+    /// When they switch, if the version is then found healthy.
+    pub until_unix_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +145,9 @@ pub struct BoatView {
     pub has_left: Vec<Version>,
     /// `heard_s_ago`, or with no report the time since shore started.
     pub quiet_s: u64,
+    /// Whether it is staged, and its neighbours say that it has fallen silent.
+    #[serde(default)]
+    pub is_lost: bool,
     /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
     /// The boat's score before the first stage of the version on trial.
@@ -144,7 +172,7 @@ impl BoatView {
 
     /// Whether the boat is out of contact.
     pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
-        delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
+        self.is_lost || delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
     }
 }
 
@@ -188,6 +216,7 @@ mod tests {
             report: None,
             heard_s_ago: Some(quiet_s),
             quiet_s,
+            is_lost: false,
             unhealthy: false,
             baseline: None,
             is_current: true,

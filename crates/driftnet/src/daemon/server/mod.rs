@@ -19,8 +19,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
-use driftnet_release::{TrackName, Version};
-use driftnet_shore::{Caller, Order};
+use driftnet_release::{ReleaseId, TrackName, Version};
+use driftnet_shore::{Caller, Order, Patience};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
@@ -48,7 +48,7 @@ const UNNOTED: &str = "the second place does not count until the data folder has
 pub enum VerifiedRequest {
     /// The loop fills in the fields that only the node knows.
     About(About),
-    Status,
+    Status(Patience),
     Records,
     /// Only the records in the [outline](driftnet_node::Ledgers::outline).
     Outline,
@@ -56,8 +56,12 @@ pub enum VerifiedRequest {
     RootsRecords,
     Order(Order, Caller),
     Submit(BundlePart, Caller),
+    /// Answered once the release would outlast the loss of this shore, if there are others.
+    SecondCopy(ReleaseId),
     Hold(Duration),
     Doubt(Version),
+    /// The next part of a bundle is arriving.
+    ExpectMore,
     FileList(file_list::Lines),
     /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
     IsSaved,
@@ -167,7 +171,7 @@ impl Server {
         let ask = |request| self.ask_about(track, stream, request);
         match call.request {
             Request::About => ask(VerifiedRequest::About(self.about.clone())),
-            Request::Status => ask(VerifiedRequest::Status),
+            Request::Status => ask(VerifiedRequest::Status(call.patience)),
             Request::Records => ask(VerifiedRequest::Records),
             Request::Outline => ask(VerifiedRequest::Outline),
             Request::Order(order) => self.confirm(stream, ask(VerifiedRequest::Order(order, caller))?),
@@ -180,10 +184,7 @@ impl Server {
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
-            Request::FileList(lines) => {
-                let path = self.config.data.join(file_list::NAME);
-                ask(VerifiedRequest::FileList(timed::briefly(move || file_list::merge(&path, lines))?))
-            }
+            Request::FileList(lines) => ask(VerifiedRequest::FileList(self.merge_file_list(lines)?)),
             Request::Dashboard => {
                 let link = self.dashboard.clone();
                 link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")

@@ -3,7 +3,7 @@
 //! | An order that is | At a lone shore waits for | At one of several waits for |
 //! |---|---|---|
 //! | A rollback or a revocation | Nothing | Nothing |
-//! | A stage | Earlier stages, the disk and a first boat | Earlier stages, and its turn at the shared log |
+//! | A stage | Earlier stages, the disk, a first boat and any proof | Earlier stages, and its turn at the shared log |
 //! | Anything else | Nothing | Its turn at the shared log |
 //!
 //! Any order may then wait for the signer. That holds up no other order, except that stages keep their sequence.
@@ -50,6 +50,11 @@ impl Pending {
         matches!(self.order, Some(Order::Stage(_) | Order::Promote(_) | Order::PromoteAsShown(_)))
     }
 
+    /// A retry is signed as a stage too.
+    pub fn signs_a_stage(&self) -> bool {
+        self.is_stage() || matches!(self.order, Some(Order::Retry(..)))
+    }
+
     fn widens(&self, track: TrackName, version: Version) -> bool {
         (self.is_stage() || matches!(self.order, Some(Order::Begin(..) | Order::Resume(_))))
             && (self.track, self.order.as_ref().and_then(Order::version)) == (track, Some(version))
@@ -73,6 +78,10 @@ impl Queue {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn is_order_to_stage(&self, ticket: Ticket) -> bool {
+        self.0.iter().any(|it| it.ticket == ticket && matches!(it.order, Some(Order::Stage(_))))
     }
 
     pub fn remove(&mut self, ticket: Ticket) {
