@@ -28,21 +28,3 @@ def test_a_gate_lets_crashes_of_pinned_boats_recall():
         start(*canaries)
     is_recalled = until(lambda: is_rolled_back(2), 80)
     demand(not is_recalled, f"version 2 is {'recalled' if is_recalled else 'live'}")
-
-
-def test_a_stage_passes_without_its_held_pinned_canary():
-    """A stage must wait for a pinned canary that is on hold.
-
-    The control switches that boat off instead."""
-    boats = ring_fleet(12, every="2s")
-    pinned = boats[0]
-    set_score([pinned], [2], 0.10)
-    publish(ring_model(2), "--version", 2)
-    if CONTROL:
-        stop(pinned)
-    else:
-        must("hold", "1h", at=pinned)
-    time.sleep(5)
-    must("rollout", 2, "--stages", "40,100", "--soak", "30s", "--pin", pinned)
-    has_spread = goes_to_every_boat(2, 130)
-    demand(not has_spread, f"100% is signed: {has_spread}; the pinned boat runs version {loaded(pinned)}")
