@@ -16,6 +16,7 @@ use crate::{
         LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, OTHERS_MAY_FALL, SICK_PART, SLOTS, STAY_SLOTS, STEADY_GAIN,
         STEADY_SHARE, WITNESSES,
     },
+    healthy::is_nearly_all,
     measurements::Tag,
     odds::{chance_of, median},
     probe::Subject,
@@ -178,8 +179,12 @@ impl<'a> Standings<'a> {
             return Vec::new();
         }
         let planned = self.scene.planned;
-        let (waiting, switched): (Vec<_>, Vec<_>) =
+        let (mut waiting, switched): (Vec<_>, Vec<_>) =
             self.present().partition(|it| it.boat.runs == Runs::Older && it.fall.is_none());
+        // The last few to say that they have switched are more likely cut off than on the old version.
+        if is_nearly_all(switched.len(), self.present().count()) {
+            waiting.retain(|it| self.scene.fresh(it.boat).is_some());
+        }
         let boats = |side: &[&Staged<'a>]| side.iter().map(|it| it.boat).collect::<Vec<_>>();
         let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
         let mut others = [self.others.clone(), boats(&waiting)].concat();

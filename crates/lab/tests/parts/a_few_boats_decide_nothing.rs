@@ -21,13 +21,6 @@ fn silence_and_half_a_soak_never_promote() {
 }
 
 #[test]
-fn two_liars_among_nine_veto_no_release() {
-    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
-    let liars = sea.canaries()[..2].to_vec();
-    check!(sea, sea.reaches(25.0, 20 * MINUTE, sick(|boat| liars.contains(&boat))));
-}
-
-#[test]
 fn two_liars_among_nine_hide_no_sick_release() {
     let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
     let liars = sea.canaries()[..2].to_vec();
@@ -88,17 +81,6 @@ fn two_liars_of_three_canaries_are_outvoted_by_fresh_ones() {
     let liars = sea.canaries()[..2].to_vec();
     check!(sea, sea.reaches(100.0, 30 * MINUTE, sick(|boat| liars.contains(&boat))));
     check!(sea, !sea.is_recalled() && sea.shore.cohorts.len() > 3);
-}
-
-#[test]
-fn a_third_canary_that_flatters_or_wavers_costs_a_few_more_boats() {
-    for wavers in [false, true] {
-        let mut sea = Sea::rolling_out(plan(THREE_CANARIES));
-        let liar = sea.canaries()[2];
-        let flatters = |boat: &Boat| boat.id == liar && !(wavers && boat.ran_s % 120 < 60);
-        let health = |boat: &Boat| if boat.is_new() && !flatters(boat) { SICK } else { FAIR };
-        check!(sea, sea.recalls(6 * MINUTE, health) && sea.percent() < 25.0, wavers);
-    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! Stories with the limits that the judge of version 0.1.0 met. An expected failure here is a known fault of today's
-//! judge, and the story of the same kind in another file has a looser limit. journal/107 compares the two.
+//! Stories with the limits that the judge of version 0.1.0 met. The expected failure is a known cost of this judge, and the
+//! story of the same kind in `a_few_boats_decide_nothing` has a looser limit.
 
 use crate::sea::*;
 

@@ -450,3 +450,12 @@ fn an_outage_that_silences_other_boats_too_recalls_nothing() {
         assert_eq!(fleet.recall().is_some(), is_recalled);
     }
 }
+
+#[test]
+fn a_boat_that_was_last_heard_on_the_old_version_holds_up_no_recall_of_a_stage_for_everyone() {
+    let mut fleet = Fleet::new(12);
+    fleet.boats[0].is_heard = false;
+    fleet.stage(12, &[], Style::ByHand);
+    fleet.sail(200, sick(0.5));
+    assert!(fleet.recall().is_some());
+}
