@@ -6,6 +6,12 @@
 
 **Cause.** The last word of such a line is read both as the pair's value and as a score, for the sake of `accuracy = 0.93`.
 
-**Open.** Dropping that reading would silently stop the judging of fleets that print `accuracy = 0.93` and name no metric. The boat should drop the score only when the stage names that metric, along with its baseline.
+**Fix.** A boat neither reports nor judges a score while `health` prints just one other metric, the two have been equal
+in every run, and a stage says that lower is better. Nothing is deleted, so a true score that happens to be equal counts
+again as soon as it differs. The parser is unchanged: without that reading, fleets that print `accuracy = 0.93` and name
+no metric would not be judged.
 
-**Test.** `a_lone_metric_in_which_lower_is_better_is_no_score`, which is expected to fail.
+**Test.** `a_lone_metric_in_which_lower_is_better_is_no_score`, in `verdict`, `a_boat_remembers_each_version`. It
+replaces the parser's test of that name, which demanded what only the stage can tell.
+
+**Cost.** `status` shows no score for such a boat. A boat on 0.2.0 still has the bug.

@@ -10,8 +10,17 @@ signed 100%. Release 0.2.0 does the same.
 everyone, since the rest of the fleet goes on running it (`verdict`, `logbook/baselines.rs`). Its rollback ends that
 reason, but the baseline is closed by then.
 
-**State.** Open, with no attempt yet. A baseline notes the version on which it was taken. When that version is rolled
-back, the boat could go back to the baseline that it had before it, or report that it has none.
+**Fix.** Once the version on which a boat took its baseline is rolled back, the boat goes back to its level from before
+that version, if that was better. See [entry 312](../312-a-boat-remembers-each-version.md). The same check had a story
+in which nine of twelve boats ran the sick version, and it failed when it was rerun: shore lowered the canaries'
+baselines to the median of the others, which was sick too. That median leaves out the boats that have fallen, unless
+fewer than two remain.
 
-**Test.** `a_fix_for_a_last_stage_is_measured_against_the_sick_release`, in
-`verify/open-bugs/test_successive_releases.py`, is expected to fail.
+**Tests.** `a_rollback_takes_a_version_that_every_boat_ran_out_of_the_next_ones_baseline`,
+`nor_do_the_other_boats_of_a_sick_release_lower_the_baseline_of_its_fix` and
+`a_fix_for_every_boat_is_recalled_if_it_does_not_help_in_time`, in `verdict`, `a_boat_remembers_each_version`.
+
+**Cost.** A release that keeps a change for the worse of a rolled-back one answers for that change.
+
+**What is left.** While a sick version for every boat is still live, the canaries of an equally sick fix can pass, since
+they are no worse than any other boat. A boat on 0.2.0 still has the bug.

@@ -9,8 +9,14 @@ staged to all with a soak of 60 s, and scored 0.10. It was not recalled in 300 s
 whatever its depth. The fall was measured from version 2's baseline, and only a sample between the stage and the switch
 would have ended it.
 
-**State.** Open, with no attempt yet. A fall could name the baseline from which it was measured, and be carried over
-only if the boat was also low against the new stage's baseline. A storm that spans a switch must still be excused.
+**Fix.** A fall is measured from the baseline of the version that the boat runs. At a switch it is measured again from
+the new baseline, and the boat notes how deep it is. If the switch makes it three times as deep, it is the new
+version's.
 
-**Test.** `an_earlier_haze_keeps_a_collapse_from_being_recalled`, in `verify/open-bugs/test_successive_releases.py`, is
-expected to fail.
+**An attempt that cost too much.** Twice as deep, at any time, also recalled good releases in storms that were still
+arriving. The numbers are in [entry 312](../312-a-boat-remembers-each-version.md).
+
+**Test.** `a_haze_before_a_switch_excuses_itself_and_no_collapse`, in `verdict`, `a_boat_remembers_each_version`.
+
+**What is left.** With no other boat to compare, a collapse that comes minutes after a switch in a haze only alerts. A
+boat on 0.2.0 still has the bug.

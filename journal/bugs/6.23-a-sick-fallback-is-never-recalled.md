@@ -10,8 +10,11 @@ rolled back. Back on version 2, the boats gave no score for five minutes, and af
 version that the boat returns to. `note_sample` waits for the detector to settle, and then dates the fall from before
 the switch, which accuses nobody.
 
-**State.** Open, with no attempt yet. The boat could keep the time of a fall with the version on which it began, and
-take it up again on a return to that version. [Bug 6.5](6.5-weather-recalls-the-fallback.md) is the other side: a fall
-that began on the rolled-back version must not accuse the fallback.
+**Fix.** A boat keeps the date of each version's fall, and whether it finished the soak ([entry
+312](../312-a-boat-remembers-each-version.md)). If its scores stay low after a revert, the fall gets its old date, or
+one within the unfinished soak. After a good soak it still accuses nobody.
 
-**Test.** `a_sick_fallback_is_never_recalled`, in `verify/open-bugs/test_successive_releases.py`, is expected to fail.
+**Test.** `a_revert_takes_up_the_first_soak_of_a_sick_version`, in `verdict`, `a_boat_remembers_each_version`.
+
+**Cost.** A storm that lasts through a rollback can recall a fallback whose first soak was cut short. The recall waits
+for the five minutes in which a moving average may recover. A boat on 0.2.0 still has the bug.

@@ -11,8 +11,13 @@ inconclusive.
 `Rules::parse` (`driftnet`, `commands/rules.rs`) reads only the newest signed stage. [Fix
 6.8](6.8-a-stage-resets-the-rules.md) did not join them.
 
-**State.** Open, with no attempt yet. Shore could keep one set of rules for each version. An order would carry only the
-rules that it names, and shore would apply them to that set, from which every stage is signed.
+**Fix.** While a rollout is under way, its plan is the one place that holds the rules. The entry of a `stage` order
+writes them there, and every order starts from there. See [entry 310](../310-a-pause-belongs-to-a-version.md).
 
-**Test.** `a_rollout_undoes_a_rule_that_stage_named` and `a_named_rule_is_lost_by_the_next_order`, in
-`verify/open-bugs/test_metrics.py`, are expected to fail.
+**Tests.** `a_rollout_goes_on_with_the_rules_that_a_stage_named`, in `parts`, and
+`a_rule_outlasts_the_next_order_before_any_stage_has_it`, in `daemons`.
+
+**Cost.** `rollout` and `stage` ask shore one more question.
+
+**What is left.** The command reads the rules and then orders, so of two orders that race, the later can lack what the
+other named. A rule that no stage has been signed with goes when a newer rollout replaces its own.

@@ -8,7 +8,8 @@ passed without it, and shore signed 100%. Release 0.2.0 does the same.
 **Cause.** `awaits_a_pinned_boat` (`verdict`, `healthy.rs`), from [fix 5.8](5.8-a-stage-passes-without-its-boats.md),
 looks among the staged boats and the unknown ones. A held boat is in neither list.
 
-**State.** Open, with no attempt yet. The question could be turned round: every pinned boat is awaited unless it has
-soaked the release, rejected it, moved on or been revoked.
+**Fix.** A pinned boat that is on hold is awaited like any other that has not tried the release.
 
-**Test.** `a_stage_passes_without_its_held_pinned_canary`, in `verify/open-bugs/test_verdict.py`, is expected to fail.
+**Test.** `a_stage_waits_for_a_pinned_canary_that_is_on_hold`, in `parts`.
+
+**Cost.** Such a stage alerts once it is overdue, and waits for the hold to end, or for `promote`.

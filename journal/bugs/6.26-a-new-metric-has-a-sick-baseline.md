@@ -8,8 +8,11 @@ Version 3 was rolled out with `--metric latency`, and was as slow. Shore signed 
 **Cause.** `keep_what_was_better` (`verdict`, `logbook/baselines.rs`) finds no earlier mean for a metric that was not
 watched, so the mean from the version in doubt stands.
 
-**State.** Open, with no attempt yet. A baseline could keep every metric that `health` prints, and report only the
-watched ones. Where there is no earlier mean, the boat should report no baseline, which holds the stage.
+**Fix.** A boat keeps the mean of every metric that `health` printed on each version that it left without doubt ([entry
+312](../312-a-boat-remembers-each-version.md)). So the earlier level is there, however many quick fixes come between.
 
-**Test.** `a_fix_with_a_new_metric_is_measured_against_the_sick_release`, in
-`verify/open-bugs/test_successive_releases.py`, is expected to fail.
+**Test.** `a_fix_that_names_a_new_metric_is_measured_against_the_last_version_that_passed`, in `verdict`,
+`a_boat_remembers_each_version`.
+
+**Cost.** Six bytes on the disk for each metric and version, for up to eight versions. A boat on 0.2.0 still has the
+bug.

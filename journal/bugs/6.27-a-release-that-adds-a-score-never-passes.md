@@ -12,7 +12,11 @@ lets off only a boat that has never given a score, so `flaw` (`healthy.rs`) find
 **An attempt, which was not enough.** The test for healthy now lets a boat off an optional metric that has no baseline, if
 it has one for another metric of the stage. `a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics` fails
 without that and passes with it, on pinned canaries. But on real daemons, with boats drawn by lot, the rollout still stops
-at 87.5%, since "their scores do not rule out a drop". So the bug is open, and the lots' own demand for every metric is
-the next place to look.
+at 87.5%, since "their scores do not rule out a drop".
 
-**Test.** `a_release_that_adds_a_score_never_passes`, in `verify/open-bugs/test_metrics.py`, is expected to fail.
+**Fix.** The lots had a copy of the demand. Both they and the test for healthy ask `does_without`, which lets a boat off
+an optional metric that it did not give before its own stage. The first attempt's own branch is gone.
+
+**Test.** `canaries_that_were_drawn_by_lot_may_begin_to_give_a_score`, in `verdict`, `a_boat_remembers_each_version`.
+
+**Cost.** None.

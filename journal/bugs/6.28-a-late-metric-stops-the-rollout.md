@@ -9,8 +9,15 @@ not complete. Release 0.2.0 does the same.
 (`verdict`, `healthy.rs`) leaves it out of the boats in contact, but still counts it among all the boats, of which more
 than half must be well.
 
-**State.** Open, with no attempt yet. Such a boat could count as well if it is well in the metrics of its own stage,
-with a majority of the later boats demanded for the new metric.
+**Fix.** A boat takes the baseline of such a metric from its last minutes on the version before ([entry
+312](../312-a-boat-remembers-each-version.md)). One that cannot, as on 0.2.0, leaves both counts if it is well in its
+other metrics, so most of the later boats must show the new one.
 
-**Test.** `a_metric_named_after_half_the_fleet_stops_the_rollout`, in `verify/open-bugs/test_metrics.py`, is expected to
-fail.
+**Tests.** `a_metric_that_is_named_after_a_boat_has_switched_is_judged_on_it_too` and
+`the_later_boats_answer_for_a_metric_that_the_earlier_have_no_baseline_of`, in `verdict`,
+`a_boat_remembers_each_version`.
+
+**Cost.** None.
+
+**What is left.** If only the earlier boats are sick in the new metric, the stage is held and not recalled, since the
+other boats have no baseline from that time. If no boat has a baseline, the stage waits for `promote`.

@@ -3,11 +3,10 @@
 import time
 
 from harness.commands import must, publish
-from harness.daemons import kill, start, stop
-from harness.detectors import boats_on, loaded, set_score
+from harness.daemons import kill, start
+from harness.detectors import boats_on
 from harness.fleets import ring_fleet, ring_model
 from harness.outcome import demand, until
-from harness.rollouts import goes_to_every_boat
 from harness.setting import CONTROL
 from harness.status import is_rolled_back
 

@@ -43,14 +43,6 @@ def all_have_scores() -> bool:
     return all(boat["report"] and boat["report"]["health"]["score"] for boat in status()["fleet"]["boats"])
 
 
-def staged_boats() -> list[str]:
-    return [boat["name"] for boat in status()["fleet"]["boats"] if boat["staged"]]
-
-
-def staged_percent() -> int | None:
-    return (status()["fleet"]["trial"] or {}).get("percent")
-
-
 def versions(at: str = "shore") -> list[int]:
     return [release["version"] for release in status(at)["releases"]]
 

@@ -167,3 +167,13 @@ fn a_complete_rollout_stays_complete_once_its_entries_are_archived() {
     let (code, result) = rollout(&harbour, "2 wait --timeout 10s");
     assert!(code == 0 && result["outcome"] == "done", "{result}");
 }
+
+#[test]
+fn a_rule_outlasts_the_next_order_before_any_stage_has_it() {
+    let harbour = fleet("echo 0.40");
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 50");
+    harbour.at_shore("rollout 2 --stages 50,100 --gate --metric lag:lower:20");
+    let (_, result) = rollout(&harbour, "2 --stages 50,100 --gate");
+    assert_eq!(result["rollout"]["plan"]["watch"]["metrics"][0]["name"], "lag", "{result}");
+}
