@@ -69,6 +69,14 @@ struct Built {
     passed_over: Option<Passed>,
     /// When a build last read or wrote the whole model.
     made_at: Option<Time>,
+    /// When the disk was told that the version is damaged, if it was.
+    damage_marked: Option<Marked>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Marked {
+    InThisRun,
+    Earlier,
 }
 
 /// Why a boat fell past a version.
@@ -81,7 +89,15 @@ pub(crate) enum Passed {
 impl Built {
     fn new(release: &Release, made_at: Option<Time>) -> Self {
         let release = release.clone();
-        Self { release, loaded: false, damaged: false, needs_help: false, passed_over: None, made_at }
+        Self {
+            release,
+            loaded: false,
+            damaged: false,
+            needs_help: false,
+            passed_over: None,
+            made_at,
+            damage_marked: None,
+        }
     }
 
     fn is_usable(&self) -> bool {
@@ -271,13 +287,23 @@ impl Installed {
     }
 
     /// Damaged versions that the fleet has forgotten stop being fallbacks, if there is a newer one. No boat could
-    /// relay their blocks, so they would be sought for ever.
-    pub fn give_up_on_forgotten(&mut self, ledger: &Ledger) {
+    /// relay their blocks, so they would be sought for ever. A neighbour may still have them, so that waits until the boat
+    /// starves, or finds the damage again in a later run.
+    pub fn give_up_on_forgotten(&mut self, out: &mut Outputs, ledger: &Ledger, is_starving: bool) {
         let Some(good) = self.last_known_good(ledger).map(key) else { return };
-        for (&(version, _), built) in self.built.range_mut(..good) {
-            let is_forgotten = version != Version::FACTORY && !ledger.is_recent(version);
-            built.loaded &= !(built.damaged && is_forgotten && !ledger.is_rolled_back(&built.release));
+        let mut to_mark = Vec::new();
+        for (_, built) in self.built.range_mut(..good).filter(|(_, it)| it.loaded && it.damaged) {
+            let release = &built.release;
+            if release.is_factory() || ledger.is_recent(release.version) || ledger.is_rolled_back(release) {
+                continue;
+            }
+            if is_starving || built.damage_marked == Some(Marked::Earlier) {
+                built.loaded = false;
+            } else if built.damage_marked.replace(Marked::InThisRun).is_none() {
+                to_mark.push(release.clone());
+            }
         }
+        to_mark.iter().for_each(|release| self.save(out, release, Mark::LeftDamaged));
     }
 
     /// Every version that is built or begun.
@@ -347,6 +373,7 @@ impl Installed {
         }
         if let Some(built) = self.built.get_mut(&key(release)) {
             built.loaded = mark.has_loaded();
+            built.damage_marked = (mark == Mark::LeftDamaged).then_some(Marked::Earlier);
             built.passed_over = match mark {
                 Mark::PassedOver(_) => Some(Passed::Refused),
                 Mark::LeftDamaged => Some(Passed::Damaged),

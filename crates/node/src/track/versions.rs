@@ -65,9 +65,7 @@ impl Track {
         } else if self.only_relays {
             Goals::default()
         } else {
-            if builder.is_starving() {
-                installed.give_up_on_forgotten(ledger);
-            }
+            installed.give_up_on_forgotten(out, ledger, builder.is_starving());
             let goals = Goals::of(installed, &inputs, builder.is_starving());
             let gossip = &mut *shared.gossip;
             // Neither a boat whose detector is stopped, nor one that returns to a version, waits for a turn.

@@ -2,7 +2,7 @@
 
 use driftnet_node::{Radio, RadioKind, wire::*};
 use driftnet_release::*;
-use driftnet_store::CHUNKS;
+use driftnet_store::{CHUNKS, version_folder};
 
 use crate::{
     bench::{
@@ -108,6 +108,27 @@ fn a_restart_keeps_a_half_fetched_model_that_is_not_the_goal() {
     boat = boat.restart_alone();
     boat.pass(1000);
     assert!(has_the_block(&boat), "the restart threw it away");
+}
+
+#[test]
+fn a_corrupt_fallback_that_is_forgotten_goes_though_no_run_lasts_until_the_boat_starves() {
+    let (mut boat, mut office) = (Bench::new(), Office::new());
+    let second = office.release_to(&mut boat, 2);
+    let newest = office.release_to(&mut boat, 80);
+    for version in 3..80 {
+        let between = office.publish(version);
+        boat.hear(&between.records[0]);
+        boat.hear(&office.stage(&between));
+    }
+    boat.pass(5);
+    assert!(boat.runs(&newest) && !boat.node.ledger().is_recent(Version(2)));
+    let folder = boat.path(version_folder(&second.release));
+    std::fs::remove_file(folder.join("model.bin")).unwrap();
+    for _ in 0..6 {
+        boat = boat.restart();
+        boat.pass(150);
+    }
+    assert!(boat.runs(&newest) && !folder.exists(), "it stays damaged");
 }
 
 #[test]
