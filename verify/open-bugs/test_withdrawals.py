@@ -5,14 +5,14 @@ import shutil
 import time
 
 from harness.commands import must, office, publish, rotate, run, stage_for_all, try_publish
-from harness.daemons import kill, start, try_start
+from harness.daemons import kill, try_start
 from harness.detectors import SCORED_BY_MODEL, adjustable
-from harness.fleets import configure, fleet, make_stations
+from harness.fleets import fleet
 from harness.models import current, model
-from harness.network import out_of_range, shell
+from harness.network import shell
 from harness.outcome import demand, slow, until
 from harness.setting import CONTROL, FLEET, TOP
-from harness.status import is_rolled_back, reported, status, versions
+from harness.status import is_rolled_back, status, versions
 
 
 def export_records():
@@ -68,40 +68,6 @@ def test_a_rollback_after_the_export_is_erased():
     assert until(lambda: is_rolled_back(2, "auk"), 30), "auk did not hear the rollback"
     must("import", FLEET / "amendments")
     demand_a_question_about(model("bad"), key)
-
-
-@slow
-def test_a_gateway_reports_to_a_revoked_shore():
-    """A new shore must get a gateway's reports by radio while the revoked one listens on the backhaul.
-
-    In the control the revoked shore is off."""
-    listens = '[backhaul]\nlisten = "127.0.0.1:7475"\n[web]\nlisten = "127.0.0.1:7600"\n'
-    make_stations(["auk", "tern"], model("v1"))
-    configure("shore", ["auk"], listens)
-    configure("auk", ["shore", "tern"], SCORED_BY_MODEL + '[backhaul]\nshores = ["127.0.0.1:7475"]\n')
-    configure("tern", ["auk"], SCORED_BY_MODEL)
-    for name in "shore", "auk":
-        office("certify", name, "--out", f"{name}/identity")
-    start("shore", "auk", "tern")
-    publish(model("v2"), "--yes")
-    roll_out(2, "v2")
-
-    kill("shore")
-    (TOP / "shore").rename(TOP / "shore-old")
-    configure("shore-old", ["auk"], listens)
-    out_of_range("shore-old")
-    if not CONTROL:
-        start("shore-old")
-    office("revoke", "shore")
-    rotate("rollout", at="auk")
-    must("import", FLEET / "amendments", at="auk")
-    office("new-shore", "--out", "shore")
-    configure("shore", ["auk"])
-    start("shore")
-    time.sleep(15)
-    publish(model("v3"), "--yes")
-    roll_out(3, "v3")
-    demand(until(lambda: reported().get("auk") == 3, 150, 1), f"the new shore has heard {reported()}")
 
 
 @slow

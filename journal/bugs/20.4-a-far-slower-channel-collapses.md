@@ -1,0 +1,28 @@
+# 20.4: a channel that is far slower than its `rate` collapses (open)
+
+**Found by** the outside check, whose starved relay delayed frames by over a minute ([233](../233-the-relay-was-starved.md)).
+
+**Traced** in the simulator, with five boats over three hops, and one seed for each figure. Delay alone stalls nothing. Beyond 0.8 s no schedule starts, and pulls do the work.
+
+| Latency at 2 Mbps | 20 ms | 0.7 s | 0.9 s | 2 s | 5 s | 15 s | 40 s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Seconds for 5 MB | 99 | 167 | 395 | 420 | 542 | 721 | 1,638 |
+
+What stalls is a radio that carries far less than the stations are told.
+
+| True rate, where the config says 4 Mbps | Delta | Result |
+|---|---|---|
+| 200 kbps | 1 MB | 330 s |
+| 60 kbps | 1 MB | 2,414 s |
+| 30 kbps | 500 kB | Three boats of five ran it after three hours |
+| 15 kbps | 500 kB | None did |
+
+With the true rate in the config, the same 500 kB cross at 30 kbps in 921 s.
+
+**Cause.** Every share of the air is worked out from the configured rate. In the first hour at 30 kbps, shore sent 35,690 symbols, which is four times what the channel carries,
+and 95,000 messages, during 57 probes that all failed. Its neighbours heard under 450 symbols each. Each boat pleaded every two seconds.
+
+**No fix was attempted.** Pulls, probes, the floor and gossip all add to the load, so a station would have to learn the true rate and scale every share by it, in a way that a liar
+cannot use to slow the fleet.
+
+**Test.** `and_one_that_is_two_hundred_times_slower` is expected to fail.
