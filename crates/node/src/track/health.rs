@@ -46,6 +46,7 @@ impl Track {
             return monitor.save(link.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;
+        monitor.weigh_crashes(link.now, ledger, installed, activator);
         monitor.review(link, out, activator);
         activator.running().into_iter().for_each(|running| reporter.note_running(out, running.version));
         // A report usually waits for the first load, or it would say only that nothing is known to run. But the version
@@ -63,7 +64,9 @@ impl Track {
             let mut state = reports::state(link, ledger, installed, table, activator, monitor);
             state.waiting = self.asking_since.map(|_| Waiting::Shore).or(state.waiting);
             let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
-            let health = Health { shore_hold: self.shore_hold.confirmed(), ..health };
+            let next = installed.targets(ledger, link.id).next().map(|release| release.version);
+            let bound_for = next.filter(|&next| next != state.newest);
+            let health = Health { shore_hold: self.shore_hold.confirmed(), bound_for, ..health };
             reporter.report(link, (ledgers, ledger), router, monitor, state, health);
         }
     }

@@ -7,6 +7,7 @@
 //! | `lists` | Signs the missing-report lists, which also carry holds and requests for logs. |
 //! | `alerts` | Finds what needs the operator. |
 //! | `reverts` | Decides which boats may still run a rolled-back version. |
+//! | `proof` | Says whether shore has shown that it lacks nothing that was confirmed. |
 //! | `recovery` | Keeps shore safe after a start, a restore or a rotation, while it may know less than it did. |
 //! | `cluster` | Makes several shores act as one. |
 //! | `signing`, `delivery`, `view` | Use the rollout key, follow a release as it spreads, and gather the operator's view. |
@@ -17,6 +18,7 @@ mod cluster;
 mod delivery;
 mod desk;
 mod lists;
+mod proof;
 mod recovery;
 mod reverts;
 mod rollout;
@@ -30,7 +32,6 @@ use driftnet_node::{Node, Notice, Output, Outputs, Settings};
 use driftnet_release::{BoatId, Report, TrackName};
 use driftnet_store::Contents;
 
-pub use self::recovery::notes_of_restore;
 use self::{
     alerts::Troubles,
     cluster::Cluster,
@@ -40,6 +41,7 @@ use self::{
     rollout::Judging,
     tracks::OtherTracks,
 };
+pub use self::{cluster::Patience, desk::Listed, recovery::notes_of_restore};
 use crate::{
     backhaul::Backhaul,
     delivery::Tracker,
@@ -168,6 +170,7 @@ impl Shore {
         let output = self.out.pop()?;
         if let Output::Submitted { ticket, .. } = &output {
             self.desk.callers.remove(ticket);
+            self.desk.new_releases.remove(ticket);
         }
         Some(output)
     }
@@ -215,7 +218,7 @@ impl Shore {
                 self.handle_second_answered(&found, was_read, was_blank);
             }
             Notice::Reviewed { has_neighbours, in_doubt } => {
-                self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review_recovery(has_neighbours, in_doubt);
                 self.review_signer();
                 self.review_summaries();
                 self.review_peers();
