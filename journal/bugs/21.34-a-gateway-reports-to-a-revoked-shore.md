@@ -12,7 +12,8 @@ certificate says nothing of the station's key, so the gateway could not tell the
 cannot, so a list signed by the rollout key in force counts too. Until then the gateway is no uplink, and sends that shore no
 report and no list. To close the connection would also have cut off an honest old shore's rollbacks.
 
-**Test.** `a_gateway_reports_by_radio_once_the_shore_on_its_backhaul_is_revoked`, and the one after it.
+**Test.** `a_gateway_reports_by_radio_once_the_shore_on_its_backhaul_is_revoked`, and the one after it. Its first form
+also passed on 0.2.0, after over a minute, so it also demands that the revoked shore gets no report.
 
 **Cost.** Two new kinds of message, and a round trip before the first report. A revoked shore's lists pass until the rollout key
 is rotated, which the runbook does in the same step. After a revocation, a shore on 0.2.0 that lacks the rollout key gets no

@@ -70,8 +70,18 @@ fn a_gateway_reports_by_radio_once_the_shore_on_its_backhaul_is_revoked() {
     fs::remove_dir_all(harbour.path("shore")).unwrap();
     harbour.ok("new-shore --fleet fleet --out shore");
     harbour.configure("shore", "");
+
+    // A start empties shore's table of reports, and makes a boat report.
+    ["auk", "shore-old"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    ["shore-old", "auk"].into_iter().for_each(|station| harbour.start(station));
+    harbour
+        .wait_until("the gateway is back", || harbour.status("shore-old")["fleet"]["gateways"][0] == "auk");
     harbour.start("shore");
     wait_for_a_report(&harbour, "shore");
+    assert!(
+        harbour.status("shore-old")["fleet"]["boats"][0]["report"].is_null(),
+        "the revoked shore has a report"
+    );
 }
 
 #[test]
