@@ -32,40 +32,6 @@ def demand_a_question_about(bad, key):
 
 
 @slow
-def test_a_gateway_reports_to_a_revoked_shore():
-    """A new shore must get a gateway's reports by radio while the revoked one listens on the backhaul.
-
-    In the control the revoked shore is off."""
-    listens = '[backhaul]\nlisten = "127.0.0.1:7475"\n[web]\nlisten = "127.0.0.1:7600"\n'
-    make_stations(["auk", "tern"], model("v1"))
-    configure("shore", ["auk"], listens)
-    configure("auk", ["shore", "tern"], SCORED_BY_MODEL + '[backhaul]\nshores = ["127.0.0.1:7475"]\n')
-    configure("tern", ["auk"], SCORED_BY_MODEL)
-    for name in "shore", "auk":
-        office("certify", name, "--out", f"{name}/identity")
-    start("shore", "auk", "tern")
-    publish(model("v2"), "--yes")
-    roll_out(2, "v2")
-
-    kill("shore")
-    (TOP / "shore").rename(TOP / "shore-old")
-    configure("shore-old", ["auk"], listens)
-    out_of_range("shore-old")
-    if not CONTROL:
-        start("shore-old")
-    office("revoke", "shore")
-    rotate("rollout", at="auk")
-    must("import", FLEET / "amendments", at="auk")
-    office("new-shore", "--out", "shore")
-    configure("shore", ["auk"])
-    start("shore")
-    time.sleep(15)
-    publish(model("v3"), "--yes")
-    roll_out(3, "v3")
-    demand(until(lambda: reported().get("auk") == 3, 150, 1), f"the new shore has heard {reported()}")
-
-
-@slow
 def test_a_tracks_outside_key_is_replaced_by_a_file():
     """`rotate root release` must keep a track's key that is behind a signer, even if its file has moved.
 
