@@ -10,7 +10,7 @@
 //! - When the packaged program fails on the boat's own config, the launcher ends, and systemd starts it afresh.
 
 use crate::{
-    Slot, Slots,
+    Kind, Slot, Slots,
     protocol::{CANNOT_SAVE, Launch, LookBack, ToDaemon, ToLauncher, Trial},
     timers,
 };
@@ -46,6 +46,7 @@ struct Run {
     to_leave: Option<u32>,
     to_be_steady: Option<u32>,
     to_take_back: Option<u32>,
+    to_restart: Option<u32>,
     lacking: Option<String>,
     failure: Option<String>,
 }
@@ -181,6 +182,9 @@ impl Machine {
             self.slots.returns = self.slots.returns.saturating_add(1);
             actions = run.restart();
         }
+        if runs_out(&mut run.to_restart) {
+            actions.extend(run.restart());
+        }
         actions.extend((self.slots != before).then_some(Action::Save));
         actions.extend(run.wait(seconds));
         actions
@@ -217,6 +221,10 @@ impl Machine {
                 }
             }
             ToLauncher::Forget(slot) => {
+                // The daemon still controls its detectors with the commands of a config that is set aside.
+                if slot.kind == Kind::Config && slots.set_aside.contains(&slot) {
+                    run.to_restart.get_or_insert(timers::RESTART_S);
+                }
                 slots.forget(&slot);
                 self.next_trial.take_if(|trial| trial.slot == slot);
                 run.leave(&slot);

@@ -101,6 +101,8 @@ pub struct Station {
     pub data: PathBuf,
     /// `None` if the second place is another fleet's.
     pub second: Option<PathBuf>,
+    /// The boat's number, if that can be read.
+    pub boat: Option<u16>,
     /// The number of the user as whom the daemon runs. A daemon that root starts becomes the data folder's owner.
     pub user: u32,
     /// The newest format of the data folder that this program reads.

@@ -13,7 +13,7 @@ use std::{
     time::Instant,
 };
 
-use driftnet_store::{Memo, MemoWriter, Reading};
+use driftnet_store::{Memo, MemoWriter, Reading, sign_memos_as};
 
 use crate::{Slots, protocol::Station, timers};
 
@@ -32,6 +32,7 @@ pub struct Save(Vec<Receiver<io::Result<()>>>);
 
 impl SlotsFile {
     pub fn of(station: &Station) -> io::Result<Self> {
+        station.boat.into_iter().for_each(sign_memos_as);
         let data = station.data.clone();
         // A folder that does not exist has nothing, and takes no write.
         let second = station.second.clone().unwrap_or_else(|| data.join("no-second-place"));
@@ -109,7 +110,8 @@ mod tests {
         let top = std::env::temp_dir().join(format!("driftnet-slots-{}-{story}", std::process::id()));
         let [data, second] = ["data", "second"].map(|name| top.join(name));
         [&data.join("versions/2"), &second].into_iter().for_each(|place| fs::create_dir_all(place).unwrap());
-        let file = SlotsFile::of(&Station { data, second: Some(second), user: 0, format: 2 }).unwrap();
+        let file =
+            SlotsFile::of(&Station { data, second: Some(second), boat: None, user: 0, format: 2 }).unwrap();
         file.save(&keeping("2")).0.iter().for_each(|answer| answer.recv().unwrap().unwrap());
         happen(&file.data);
         let read = file.read();

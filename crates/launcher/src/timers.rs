@@ -32,3 +32,5 @@ pub(crate) const SLOTS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bounds of the wait before a question that failed is asked again. It doubles each time.
 pub(crate) const FIRST_RETRY: Duration = Duration::from_secs(4);
 pub(crate) const SLOWEST_RETRY: Duration = Duration::from_secs(60);
+/// A daemon that has given up a config which was set aside has this long to save that, before it is started again.
+pub const RESTART_S: u32 = 3;

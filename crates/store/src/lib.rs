@@ -40,7 +40,7 @@ pub use files::ModelFiles;
 pub use forget::Past;
 pub use format::{FORMAT, check_format};
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
-pub use memos::{Memo, MemoWriter, Saving, keep_memos_of};
+pub use memos::{Memo, MemoWriter, Saving, keep_memos_of, sign_memos_as};
 pub use packs::{StoredDelta, chunks_in};
 pub use paths::{
     AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,

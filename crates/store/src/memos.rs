@@ -1,10 +1,10 @@
 //! Memos: the small JSON files that a boat's daemon and launcher keep in both the data folder and the second place.
 //!
-//! - A memo is a JSON object with two more keys, which a program that does not know them ignores. `sum` shows a flipped
+//! - A memo is a JSON object with some more keys, which a program that does not know them ignores. `sum` shows a flipped
 //!   bit, and `serial` tells the later of two copies. A file with neither was written by such a program, and is the earlier.
 //! - Each place is written by a thread of its own, so neither waits for the other, and no caller waits for either.
 //! - A write that fails is tried again until it succeeds.
-//! - A place that is another fleet's has no memos, and takes none.
+//! - A place that is another fleet's has no memos, and takes none. A memo that another boat has left counts as none.
 //! - Only the station's user can read a memo, since one may quote the config.
 
 use std::{
@@ -36,10 +36,21 @@ const REFILL_INTERVAL: Duration = Duration::from_secs(60);
 /// The highest serial number that this process has read or written.
 static SERIAL: AtomicU64 = AtomicU64::new(0);
 static CHARTER: OnceLock<Bytes> = OnceLock::new();
+static BOAT: OnceLock<u16> = OnceLock::new();
 
 /// Names the fleet whose memos this process keeps. Only the first call counts.
 pub fn keep_memos_of(charter: Bytes) {
     CHARTER.get_or_init(|| charter);
+}
+
+/// Gives the number of the boat whose memos this process keeps. Only the first call counts.
+pub fn sign_memos_as(boat: u16) {
+    BOAT.get_or_init(|| boat);
+}
+
+fn is_another_boats(bytes: &[u8]) -> bool {
+    let writer = serde_json::from_slice::<Value>(bytes).ok().and_then(|memo| memo.get("station")?.as_u64());
+    writer.zip(BOAT.get()).is_some_and(|(writer, own)| writer != u64::from(*own))
 }
 
 fn ensure_own_place(place: &Path) -> io::Result<()> {
@@ -57,6 +68,9 @@ impl<T: DeserializeOwned + Send + 'static> Memo<T> {
     pub fn read(place: &Path, name: &str) -> Reading<Self> {
         match Reading::of(|| fs::read(place.join(name))) {
             Reading::Found(_) if ensure_own_place(place).is_err() => Reading::Absent,
+            Reading::Found(bytes) if is_another_boats(&bytes) && Self::decode(&bytes).is_some() => {
+                Reading::Absent
+            }
             reading => reading.parse(|bytes| Self::decode(&bytes)),
         }
     }
@@ -88,7 +102,7 @@ impl<T: DeserializeOwned + Send + 'static> Memo<T> {
             (None, None) => 0,
             (sum, serial) => serial?.as_u64().filter(|_| sum == Some(sum_of(&object)))?,
         };
-        object.remove("serial");
+        object.retain(|key, _| key != "serial" && key != "station");
         SERIAL.fetch_max(serial, Ordering::Relaxed);
         Some(Self { serial, value: serde_json::from_value(object.into()).ok()? })
     }
@@ -99,6 +113,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
         panic!("a memo is a JSON object")
     };
     object.insert("serial".into(), SERIAL.fetch_add(1, Ordering::Relaxed).saturating_add(1).into());
+    object.extend(BOAT.get().map(|&boat| ("station".into(), boat.into())));
     object.insert("sum".into(), sum_of(&object));
     serde_json::to_vec_pretty(&object).expect("plain data")
 }

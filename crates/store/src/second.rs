@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Content, Record, TrackName, Trust, Version};
+use driftnet_release::{BoatId, Content, Record, TrackName, Trust, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,10 +43,10 @@ pub enum Kept {
     Note(Bytes),
     /// A summary that was a boat's only proof of some rollback. It is not verified.
     Summary(Bytes),
-    /// A copy of [`Contents::hold`](crate::Contents::hold).
-    Hold(TrackName, Bytes),
+    /// A copy of [`Contents::hold`](crate::Contents::hold). It names its boat, since the place may be moved to another.
+    Hold(TrackName, Bytes, BoatId),
     /// The version that a hold, shore's or the crew's, is keeping the boat on.
-    HeldOn(TrackName, Version),
+    HeldOn(TrackName, Version, BoatId),
 }
 
 impl Kept {
@@ -86,12 +86,13 @@ impl Remembered {
         Self { is_unread: true, ..Self::default() }
     }
 
-    /// Writes nothing. A place that does not exist is empty.
+    /// Writes nothing. A place that does not exist is empty. One with a bad sector gives what it can, and counts as unread.
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
-        let bytes = twice(|| read_all(disk, SECOND_RECORDS)).or_else(|_| salvage(disk))?;
+        let whole = twice(|| read_all(disk, SECOND_RECORDS));
+        let (is_unread, bytes) = (whole.is_err(), whole.or_else(|_| salvage(disk))?);
         let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
         let charter = Trust::from_bytes(read_charter(disk)).ok();
-        Ok(Self { charter, entries, ..Self::default() })
+        Ok(Self { charter, entries, is_unread, ..Self::default() })
     }
 
     /// Whether it has nothing of the station's last run. So does a place look whose medium is not mounted.

@@ -24,8 +24,10 @@ const LISTENING: &str =
 pub fn run(config: &Config, format: Format) -> Result<()> {
     let daemon =
         Client::new(config).with_timeout(timers::GUARD_TIMEOUT).status().ok().map(|station| station.status);
-    // This runs in every `activate`, where there is no time to read the model again.
-    let version = match daemon.as_ref().and_then(|daemon| vouched_for(config, daemon)) {
+    // This runs in every `activate`, where there is no time to read the model again. At any other time the daemon's
+    // verification may be minutes old.
+    let loading = daemon.as_ref().filter(|daemon| daemon.loading != Some(false));
+    let version = match loading.and_then(|daemon| vouched_for(config, daemon)) {
         Some(version) => version,
         None => verify(config, daemon.as_ref())?,
     };
@@ -59,7 +61,8 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     // Both places may be older than a rollback that a neighbour is about to tell of.
     let is_listening = daemon.is_some_and(|daemon| !daemon.awake && daemon.running.is_none());
     ensure!(!is_listening || current.is_factory(), LISTENING);
-    let has_loaded_it = daemon.is_some_and(|daemon| daemon.running == Some(current.version));
+    let has_loaded_it =
+        daemon.is_some_and(|daemon| [daemon.running, daemon.current].contains(&Some(current.version)));
     ensure!(!contents.second_is_unread || current.is_factory() || has_loaded_it, SECOND_IS_UNREAD);
     Ok(current.version)
 }

@@ -41,6 +41,8 @@ impl Slot {
         say(match self.name {
             Some(name) => serde_json::to_string(&Verified { file: verify(&config, &name)? })?,
             None => serde_json::to_string(&Station {
+                boat: anchor::charter(&config)
+                    .and_then(|it| Some(Nameplate::aboard(&config.identity, &it).ok()?.number.0)),
                 second: (!has_a_foreign_second(&config)).then_some(config.second),
                 data: config.data,
                 user: geteuid().as_raw(),

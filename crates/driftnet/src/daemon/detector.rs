@@ -9,7 +9,7 @@
 //! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     net::Shutdown,
     os::unix::net::UnixStream,
@@ -92,7 +92,7 @@ pub struct Exit {
 impl HookRunner {
     pub fn new(config: &Config, boat: &str, record: &DetectorRecord, post: Post) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
-        let runner = HookThread::new(config, boat);
+        let runner = HookThread { names: record.names_with(boat), ..HookThread::new(config, boat) };
         spawn_thread("detector", move || runner.serve(queue, &post))?;
         let (track, commands, record) = (config.track, config.detector.clone(), record.clone());
         Ok(Self { track, commands, record, tasks, serial: 0, running: None })
@@ -181,9 +181,10 @@ impl Exit {
 }
 
 /// Runs `stop` with no node, and so for no known version. Returns whether it succeeded.
-pub fn stop(config: &Config, boat: &str) -> bool {
+pub fn stop(config: &Config, boat: &str, record: &DetectorRecord) -> bool {
     let Some((line, limit)) = config.detector.command(Hook::Stop) else { return false };
-    HookThread::new(config, boat).run_unasked(blind_stop(config.track), line, limit)
+    let mut runner = HookThread { names: record.names_with(boat), ..HookThread::new(config, boat) };
+    runner.run_unasked(blind_stop(config.track), line, limit)
 }
 
 /// Starts a supervisor that runs this `stop` if the daemon has died by the time that it is `due`, on the boot clock.
@@ -220,6 +221,8 @@ pub fn try_on_current(
 struct HookThread {
     track: TrackName,
     boat: String,
+    /// The names under which earlier daemons may have left processes.
+    names: BTreeSet<String>,
     working_folder: PathBuf,
     data: PathBuf,
     /// The supervisor of the last `activate`, if that left something running.
@@ -252,6 +255,7 @@ impl HookThread {
         Self {
             track: config.track,
             boat: boat.to_owned(),
+            names: [boat.to_owned()].into(),
             working_folder,
             data,
             spared: None,
@@ -313,9 +317,13 @@ impl HookThread {
     /// Ends what the last load left running, in this run of the daemon or an earlier one.
     fn end_last_load(&mut self) {
         if !std::mem::replace(&mut self.has_cleared, true) {
-            let (station, this_run) = (self.station(), self.this_run());
-            self.owes_a_stop |= !kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
-            self.owes_a_stop |= !self.brand().kill_earlier_runs();
+            let (stations, this_run) =
+                (self.names.iter().map(|name| self.station_named(name)), self.this_run());
+            for station in Vec::from_iter(stations) {
+                self.owes_a_stop |=
+                    !kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
+                self.owes_a_stop |= !Brand::new(&station, process::id()).kill_earlier_runs();
+            }
         }
         if let Some(spared) = self.spared.take() {
             self.owes_a_stop |= !self.end(spared, None);
@@ -417,7 +425,11 @@ impl HookThread {
 
     /// Begins the tag of every process of this track's, in any run of the daemon.
     fn station(&self) -> String {
-        format!("{}{} in {}, run ", self.boat, self.track.flag(), self.data.display())
+        self.station_named(&self.boat)
+    }
+
+    fn station_named(&self, boat: &str) -> String {
+        format!("{boat}{} in {}, run ", self.track.flag(), self.data.display())
     }
 
     fn this_run(&self) -> String {

@@ -13,7 +13,7 @@ use std::{
     thread,
 };
 
-use driftnet_release::TrackName;
+use driftnet_release::{TrackName, Trust};
 use driftnet_store::{Memo, MemoWriter, Reading, Saving};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,13 @@ struct Entries {
     /// Newer commands that have been begun, and never seen to work. They must not outlast the config that brought them.
     #[serde(default)]
     unproven: BTreeMap<TrackName, Detector>,
+    /// The signed manifest of the config release under which each track's commands were last written out. It is empty for
+    /// the boat's own file.
+    #[serde(default)]
+    sources: BTreeMap<TrackName, Vec<u8>>,
+    /// Every name that the boat has had as it ran commands. Their processes bear it, and a nameplate can be damaged.
+    #[serde(default)]
+    names: BTreeSet<String>,
 }
 
 /// The default record lies in memory alone, which suits shore.
@@ -114,8 +121,26 @@ impl DetectorRecord {
         (state.noted.insert(track) || is_news).then(|| state.save())?.filter(|_| is_news)
     }
 
+    /// Call at a start, with the config as it is written and the manifest of its release. Commands that came under a release
+    /// which a rotation has withdrawn may be a thief's, and are not inherited.
+    pub fn note_source(&self, config: &Config, manifest: &[u8], trust: &Trust) {
+        let Entries { commands, sources, .. } = &mut self.state().entries;
+        for (track, _) in sources.iter().filter(|(_, source)| trust.withdrawn(source).is_some()) {
+            commands.entry(*track).and_modify(|recorded| *recorded = None);
+        }
+        let written = config.tracks.iter().filter(|(_, detector)| detector.activate.is_some());
+        sources.extend(written.map(|(&track, _)| (track, manifest.to_vec())));
+    }
+
+    /// Adds this name, and returns all that the boat has had.
+    pub fn names_with(&self, name: &str) -> BTreeSet<String> {
+        let names = &mut self.state().entries.names;
+        names.insert(name.to_owned());
+        names.clone()
+    }
+
     /// The config, with the recorded commands for each detector that it has none for. A config that `is_partial` lacks a
-    /// release that the boat has kept, so whatever it says of a recorded detector may be out of date.
+    /// release that the boat has kept, so its way to load and stop a recorded detector may be out of date.
     pub fn complete(&self, config: &Config, is_partial: bool) -> Config {
         let mut config = config.clone();
         for track in self.tracks() {
@@ -123,7 +148,7 @@ impl DetectorRecord {
             let Some(recorded) = recorded else { continue };
             let written = config.tracks.entry(track).or_default();
             if is_partial {
-                *written = recorded;
+                written.take_control_from(recorded);
             } else if written.activate.is_none() {
                 let table = Detector::table(track);
                 tracing::warn!("{table} has no `activate`; using the commands that loaded that detector");
@@ -142,7 +167,12 @@ impl DetectorRecord {
                 let is_later = serial > state.serial && !state.noted.contains(&track);
                 *known = if is_later { commands.or(known.take()) } else { known.take().or(commands) };
             }
+            state.entries.names.extend(value.names);
             if serial > state.serial {
+                state
+                    .entries
+                    .sources
+                    .extend(value.sources.into_iter().filter(|(it, _)| !state.noted.contains(it)));
                 state.entries.unproven.retain(|track, _| state.noted.contains(track));
                 state
                     .entries

@@ -100,13 +100,16 @@ impl LeaseWriter {
         let writer = Self { memos: MemoWriter::start(replicas.folders())?, leases: Arc::default() };
         let ([data, second], mut holds) = (replicas.folders(), Vec::new());
         for &track in tracks {
-            match recall(data, Some(second), track) {
-                Reading::Found(lease) => holds.extend(writer.take_up(track, &lease)),
-                Reading::Absent => {}
-                Reading::Unknown(_) => {
-                    let (writer, second, post) = (writer.clone(), second.to_owned(), post.clone());
-                    spawn_thread("lease", move || writer.await_copy(&second, track, &post))?
-                }
+            let Recalled { latest, is_final } = recall(data, Some(second), track);
+            let lease = latest.as_ref().map(|memo| memo.value.run_down());
+            holds.extend(lease.as_ref().map(|lease| (track, lease.left)));
+            writer.leases().extend(lease.clone().map(|lease| (track, lease)));
+            if is_final {
+                lease.iter().for_each(|lease| _ = writer.memos.save(&of_track(FILE, track), lease));
+            } else {
+                let (writer, second, post) = (writer.clone(), second.to_owned(), post.clone());
+                let taken = lease.map(|lease| lease.taken);
+                spawn_thread("lease", move || writer.await_copy(&second, track, latest, taken, &post))?
             }
         }
         let (saver, sign) = (writer.clone(), data.join(HOLDS_ARE_TIMED));
@@ -121,27 +124,26 @@ impl LeaseWriter {
         Saving(self.memos.save(&of_track(FILE, track), &leases[&track]))
     }
 
-    /// Puts an earlier run's lease in both places, unless the crew has taken another since.
-    fn take_up(&self, track: TrackName, lease: &Lease) -> Option<(TrackName, Duration)> {
+    /// Goes on by the later of the two copies once the second place answers, unless the crew has taken a lease since the one
+    /// that this run began with, which was `taken` then.
+    fn await_copy(
+        &self,
+        second: &Path,
+        track: TrackName,
+        own: Option<Memo<Lease>>,
+        taken: Option<Duration>,
+        post: &Post,
+    ) {
+        let file = of_track(FILE, track);
+        let read = |_| Memo::<Lease>::read(second, &file).known().inspect_err(|_| thread::sleep(TICK)).ok();
+        let later =
+            (0..REREADS).find_map(read).flatten().filter(|copy| Some(rank(copy)) > own.as_ref().map(rank));
         let mut leases = self.leases();
-        (!leases.contains_key(&track)).then(|| {
-            let lease = leases.entry(track).or_insert(lease.run_down());
-            self.memos.save(&of_track(FILE, track), lease);
-            (track, lease.left)
-        })
-    }
-
-    fn await_copy(&self, second: &Path, track: TrackName, post: &Post) {
-        for _ in 0..REREADS {
-            match Memo::read(second, &of_track(FILE, track)) {
-                Reading::Found(memo) => {
-                    let hold = self.take_up(track, &memo.value);
-                    return hold.into_iter().for_each(|(track, left)| post.send(Input::HeldFor(track, left)));
-                }
-                Reading::Absent => return,
-                Reading::Unknown(_) => thread::sleep(TICK),
-            }
+        if let Some(copy) = later.filter(|_| leases.get(&track).map(|lease| lease.taken) == taken) {
+            leases.insert(track, copy.value.run_down());
+            post.send(Input::HeldFor(track, leases[&track].left));
         }
+        leases.get(&track).into_iter().for_each(|lease| _ = self.memos.save(&file, lease));
     }
 
     fn save_as_they_run_down(&self) {
@@ -181,15 +183,21 @@ pub fn carry(from: &Path, to: &Path, track: TrackName) -> Result<()> {
 }
 
 pub fn remaining(data: &Path, second: Option<&Path>, track: TrackName) -> Duration {
-    match recall(data, second, track) {
-        Reading::Found(lease) => lease.run_down().left,
-        Reading::Absent | Reading::Unknown(_) => Duration::ZERO,
-    }
+    recall(data, second, track).latest.map_or(Duration::ZERO, |memo| memo.value.run_down().left)
+}
+
+struct Recalled {
+    latest: Option<Memo<Lease>>,
+    /// False if the second place has not answered, and so may have a later lease.
+    is_final: bool,
+}
+
+fn rank(memo: &Memo<Lease>) -> (Option<Duration>, u64) {
+    (memo.value.is_of_this_boot().then_some(memo.value.taken), memo.serial)
 }
 
 /// A sound copy in either place answers. With none, a file in `data` may be of any hold, and so counts as the longest.
-/// The result is unknown only if `data` has no such file, and the second place does not tell.
-fn recall(data: &Path, second: Option<&Path>, track: TrackName) -> Reading<Lease> {
+fn recall(data: &Path, second: Option<&Path>, track: TrackName) -> Recalled {
     let read = move |place: &Path| Memo::<Lease>::read(place, &of_track(FILE, track));
     let spare = second.map(Path::to_owned).map_or(Reading::Absent, |second| {
         let answer = timed::within(timers::SECOND_PLACE_LEASE_TIMEOUT, move || Ok(read(&second)));
@@ -199,14 +207,16 @@ fn recall(data: &Path, second: Option<&Path>, track: TrackName) -> Reading<Lease
         (Reading::Unknown(error), Reading::Absent | Reading::Unknown(_)) => {
             let what = "no copy of a hold can be read, so this boat is held for 12 hours; `driftnet hold 0s` ends that";
             tracing::warn!(error, "{what}");
-            Reading::Found(Lease::new(timers::MAX_HOLD))
+            Recalled { latest: Some(Memo { serial: 0, value: Lease::new(timers::MAX_HOLD) }), is_final: true }
         }
         (own, spare) => {
-            let rank = |it: &Memo<Lease>| (it.value.is_of_this_boot().then_some(it.value.taken), it.serial);
+            let is_final = !spare.is_unknown();
             let is_timed =
                 matches!(own, Reading::Absent) || data.join(HOLDS_ARE_TIMED).try_exists().unwrap_or(true);
-            let lease = |it: Memo<Lease>| if is_timed { it.value } else { it.value.by_the_wall_clock() };
-            own.or_copy(spare, rank).parse(|memo| Some(lease(memo)))
+            let corrected = |it: Memo<Lease>| {
+                if is_timed { it } else { Memo { value: it.value.by_the_wall_clock(), ..it } }
+            };
+            Recalled { latest: own.or_copy(spare, rank).known().unwrap_or(None).map(corrected), is_final }
         }
     }
 }

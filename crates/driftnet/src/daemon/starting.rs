@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_release::TrackName;
+use driftnet_release::{Record, TrackName, Verified};
 use driftnet_store::Contents;
 
 use super::{Role, detector, detector_record::DetectorRecord, stop_deadline, timers, upgrade::Handover};
@@ -26,6 +26,7 @@ use crate::{
     data::{Data, SECOND_PLACE, glance},
     identity::{self, Nameplate},
     lock::Taken,
+    own_tracks::slot_of,
     replica::boot_clock::since_boot,
 };
 
@@ -42,8 +43,12 @@ pub fn guard<T>(
     }
     if let Some(trust) = anchor::charter(config) {
         driftnet_store::keep_memos_of(trust.bytes().clone());
+        Nameplate::aboard(&config.identity, &trust)
+            .into_iter()
+            .for_each(|it| driftnet_store::sign_memos_as(it.number.0));
     }
     let is_partial = handover.as_ref().is_some_and(|handover| handover.lacks_kept_config());
+    let slot = handover.as_ref().and_then(|handover| handover.commanding_slot());
     let guard = &Guard {
         config,
         boat: Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default(),
@@ -56,6 +61,12 @@ pub fn guard<T>(
         let data = Data::open_aboard(config, SECOND_PLACE);
         at_risk(config, &data).into_iter().for_each(|tracks| _ = guard.at_risk.set(tracks));
         guard.record.wait_until_read();
+        if let Some(Data { contents, .. }) = data.as_ref().ok().filter(|_| !is_partial) {
+            let is_running =
+                |it: &&Verified<Record>| slot.is_some() && it.content.release().and_then(slot_of) == slot;
+            let manifest = contents.records.iter().find(is_running).map(|it| &it.bytes[..]);
+            guard.record.note_source(config, manifest.unwrap_or_default(), &contents.trust);
+        }
         let result = data
             .and_then(|data| start(&guard.record.complete(config, is_partial), guard.record.clone(), data));
         tell.send(result.is_ok()).expect("the watch lasts until it has heard this");
@@ -118,7 +129,7 @@ impl Guard<'_> {
         for detector in all {
             let config = Config { detector, ..config.clone() };
             let stop = move || {
-                let stopped = detector::stop(&config, &self.boat);
+                let stopped = detector::stop(&config, &self.boat, &self.record);
                 let track = Some(track.as_str()).filter(|_| !track.is_default());
                 tracing::error!(
                     event = "cannot_start",

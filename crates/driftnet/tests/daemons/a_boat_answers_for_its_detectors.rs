@@ -2,12 +2,14 @@
 
 use std::{
     fs,
+    io::Write,
     os::unix::fs::PermissionsExt,
     process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
 };
 
+use driftnet_store::{Kept, RealDisk, Remembered};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 
 use crate::{
@@ -269,4 +271,36 @@ fn another_fleets_second_place_gives_no_commands_and_no_hold() {
     for file in ["auk/second/detectors.json", "auk/second/hold"] {
         assert_eq!(harbour.read(file), other.read(file));
     }
+}
+
+#[test]
+fn the_guard_reads_the_model_itself_though_the_daemon_runs() {
+    let (mut harbour, disk) = (on_version_2(&commands(LOAD)), FaultyDisk::new());
+    harbour.stop("auk", Signal::TERM);
+    harbour.start_with("auk", disk.driftnet());
+    harbour.wait_for("auk", "activated", 2);
+    let _scrub_is_slow = disk.fault(Calls::READ, "weights/head", Effect::Hang);
+    let file = harbour.path("auk/data/current/weights/head");
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    fs::File::options().write(true).open(file).unwrap().write_all(b"rot").unwrap();
+    harbour.refused(GUARD, &["corrupt"]);
+}
+
+#[test]
+fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
+    let harbour = on_version_2(&commands(LOAD));
+    let wait_held_on = |version| {
+        harbour.wait_until(&format!("it is held on {version}"), || {
+            let second = Remembered::read(&RealDisk::only_to_read(harbour.path("auk/second")));
+            second.is_ok_and(|it| {
+                it.entries.iter().any(|it| matches!(it, Kept::HeldOn(_, on, _) if on.0 == version))
+            })
+        })
+    };
+    harbour.ok("hold 6h --config auk/driftnet.toml");
+    wait_held_on(2);
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate release --withdraw 2 --fleet fleet --records records");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    wait_held_on(1);
 }

@@ -169,6 +169,41 @@ fn a_hold_that_only_a_slow_second_place_has_is_taken_up() {
 }
 
 #[test]
+fn or_one_that_is_later_than_an_old_data_folders() {
+    let (mut harbour, disk) = (alone(), FaultyDisk::new());
+    harbour.ok(&format!("hold 0s {AUK}"));
+    harbour.copy("auk/data/hold", "ended");
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.wait_until("both places have it", || {
+        harbour.read("auk/second/hold") == harbour.read("auk/data/hold")
+    });
+    harbour.stop("auk", Signal::KILL);
+    harbour.copy("ended", "auk/data/hold");
+    let hung = disk.fault(Calls::READ, "auk/second/hold", Effect::Hang);
+    harbour.start_with("auk", disk.driftnet());
+    drop(hung);
+    harbour.wait_until("it is held", || held_for_s(&harbour) > 3000);
+}
+
+#[test]
+fn another_boats_second_place_ends_no_hold() {
+    for hold in
+        ["hold LENGTH BOAT --wait --config shore/driftnet.toml", "hold LENGTH --config BOAT/driftnet.toml"]
+    {
+        let mut harbour = Harbour::running(&["auk", "brant"]);
+        for (boat, length) in [("auk", "6h"), ("brant", "1h"), ("brant", "0s")] {
+            harbour.ok(&hold.replace("BOAT", boat).replace("LENGTH", length));
+        }
+        thread::sleep(Duration::from_secs(2));
+        ["shore", "auk", "brant"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+        fs::remove_dir_all(harbour.path("auk/second")).unwrap();
+        harbour.copy("brant/second", "auk/second");
+        harbour.start("auk");
+        assert!(held_for_s(&harbour) > 20_000, "{hold}");
+    }
+}
+
+#[test]
 fn a_held_boat_that_loses_its_data_folder_returns_to_the_held_version_and_no_further() {
     thread::scope(|scope| {
         for hold in ["hold 6h auk --wait --config shore/driftnet.toml", "hold 6h --config auk/driftnet.toml"]

@@ -126,7 +126,7 @@ impl Node {
         for entry in entries {
             if !self.second.holds.contains(&entry) {
                 self.with_each_track(|track, shared| {
-                    track.recall_hold(shared.link.now, shared.ledger, &entry)
+                    track.recall_hold(shared.link.now, shared.link.id, shared.ledger, &entry)
                 });
                 self.second.holds.push(entry);
             }
@@ -136,7 +136,7 @@ impl Node {
     fn keep_holds(&mut self) {
         let mut wanted = Vec::new();
         self.with_each_track(|track, shared| {
-            wanted.extend(track.holds_to_keep(shared.link.now, shared.ledger))
+            wanted.extend(track.holds_to_keep(shared.link.now, shared.link.id, shared.ledger))
         });
         let second = &mut self.second;
         if wanted != second.holds {

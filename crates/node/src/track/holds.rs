@@ -1,6 +1,6 @@
 //! What the second place keeps of a track's holds, so that a boat which loses its data folder stays on its mission's model.
 
-use driftnet_base::Time;
+use driftnet_base::{BoatId, Time};
 use driftnet_store::Kept;
 
 use super::Track;
@@ -8,24 +8,33 @@ use crate::ledger::Ledger;
 
 impl Track {
     /// The entries that the second place should have: shore's hold, and the version that any hold is keeping.
-    pub fn holds_to_keep(&mut self, now: Time, ledger: &Ledger) -> impl Iterator<Item = Kept> + use<> {
+    pub fn holds_to_keep(
+        &mut self,
+        now: Time,
+        boat: BoatId,
+        ledger: &Ledger,
+    ) -> impl Iterator<Item = Kept> + use<> {
+        // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
+        let is_forbidden =
+            |&version: &_| self.installed.all().any(|it| it.version == version && ledger.is_rolled_back(it));
+        self.installed.held_on = self.installed.held_on.filter(|version| !is_forbidden(version));
         if let Some(running) = self.activator.running() {
             let is_live = |&version: &_| ledger.release(version).is_none_or(|it| !ledger.is_rolled_back(it));
             let held_on = self.installed.held_on.filter(is_live).max(Some(running.version));
             self.installed.held_on = held_on.filter(|_| !self.activator.held_for(now).is_zero());
         }
-        let hold = self.shore_hold.last_saved().map(|saved| Kept::Hold(self.name, saved));
-        hold.into_iter().chain(self.installed.held_on.map(|version| Kept::HeldOn(self.name, version)))
+        let hold = self.shore_hold.last_saved().map(|saved| Kept::Hold(self.name, saved, boat));
+        hold.into_iter().chain(self.installed.held_on.map(|version| Kept::HeldOn(self.name, version, boat)))
     }
 
     /// Takes an entry that an earlier run left in the second place.
-    pub fn recall_hold(&mut self, now: Time, ledger: &Ledger, entry: &Kept) {
+    pub fn recall_hold(&mut self, now: Time, boat: BoatId, ledger: &Ledger, entry: &Kept) {
         match entry {
-            Kept::Hold(track, saved) if *track == self.name => {
+            Kept::Hold(track, saved, of) if (*track, *of) == (self.name, boat) => {
                 self.shore_hold.recall(now, ledger, saved);
                 self.activator.set_shores_hold(self.shore_hold.ends_at());
             }
-            &Kept::HeldOn(track, version) if track == self.name => {
+            &Kept::HeldOn(track, version, of) if (track, of) == (self.name, boat) => {
                 self.installed.held_on = self.installed.held_on.max(Some(version));
             }
             _ => {}

@@ -41,6 +41,10 @@ impl Track {
         self.activator.current().map(|release| release.version)
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.activator.is_loading()
+    }
+
     /// Whether the driver has said that no command controls the detector.
     pub fn lacks_activate(&self) -> bool {
         self.reporter.as_ref().is_some_and(|reporter| reporter.diagnosis.no_activate)

@@ -275,3 +275,13 @@ fn but_it_returns_if_those_were_power_cuts() {
         assert_eq!(runs_with_crashes(true, false, |_, round| round < cuts).last(), Some(&2), "{cuts}");
     }
 }
+
+#[test]
+fn after_corruption_it_falls_past_a_version_that_does_not_load() {
+    let mut boat = Aboard::on(3);
+    boat.ruin(3);
+    boat.pass_until(
+        |hook, version| Some(Answer::of(!hook.loads() || version != 2)),
+        |boat| boat.has == Some(1),
+    );
+}

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use driftnet_launcher::{Kind, protocol::ToLauncher};
+use driftnet_launcher::{Kind, Slot, protocol::ToLauncher};
 use driftnet_node::{Activity, DetectorCall, Event, Hook, Node, Output};
 use driftnet_release::{TrackName, Version};
 use driftnet_shore as shore;
@@ -56,6 +56,12 @@ impl Handover {
             .chain(&briefing.slots.kept)
             .find(|slot| slot.kind == Kind::Config);
         newest.is_some_and(|slot| !briefing.launch.slots.contains(slot))
+    }
+
+    /// The slot of the config that runs, if that says anything of the detectors.
+    pub fn commanding_slot(&self) -> Option<Slot> {
+        let slots = self.launcher.briefing.launch.slots.iter();
+        slots.filter(|_| self.launcher.has_released_commands).find(|slot| slot.kind == Kind::Config).cloned()
     }
 
     /// Spares the node its wait for missed rollbacks, unless a track is missing. That one may have been reverting, on a

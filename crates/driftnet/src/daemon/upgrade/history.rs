@@ -10,6 +10,7 @@ use driftnet_release::BoatId;
 use driftnet_store::{Memo, MemoWriter, Reading};
 use serde::{Deserialize, Serialize};
 
+use super::detectors::Metrics;
 use crate::{config::Config, data::SECOND_PLACE};
 
 const FILE: &str = "trials";
@@ -29,9 +30,16 @@ struct Saved {
     /// its trials since then that began with a detector down.
     #[serde(default)]
     suspects: Vec<(Slot, u32)>,
-    /// The neighbours that depended on this boat just before the trial that is about to begin.
+    /// Of the trial that is about to begin.
     #[serde(default)]
-    dependants: Vec<BoatId>,
+    control: Option<Control>,
+}
+
+/// What the daemon before a trial was doing, which the one on trial must do too.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Control {
+    pub dependants: Vec<BoatId>,
+    pub metrics: Metrics,
 }
 
 impl TrialHistory {
@@ -57,18 +65,14 @@ impl TrialHistory {
     }
 
     /// Call at each start, so that a trial for which an older daemon asks finds none from long ago.
-    pub fn take_dependants(&mut self) -> Vec<BoatId> {
-        let dependants = std::mem::take(&mut self.saved.dependants);
-        if !dependants.is_empty() {
-            self.memos.save(FILE, &self.saved);
-        }
-        dependants
+    pub fn take_control(&mut self) -> Option<Control> {
+        self.saved.control.take().inspect(|_| _ = self.memos.save(FILE, &self.saved))
     }
 
     /// Call before asking for a trial that shore has answered for. `kept` has the slots that the launcher will still keep
     /// when it begins.
-    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot], detectors_run: bool, dependants: Vec<BoatId>) {
-        self.saved.dependants = dependants;
+    pub fn note_trial(&mut self, slot: &Slot, kept: &[Slot], detectors_run: bool, control: Control) {
+        self.saved.control = Some(control);
         self.saved.displace(slot, kept);
         self.saved.suspect(slot, detectors_run);
         // The daemon is about to end.

@@ -27,7 +27,12 @@ use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
 use driftnet_release::{BoatId, Content, Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
-use self::{detectors::Detectors, history::TrialHistory, proof::SlotProof, silence::ShoreSilence};
+use self::{
+    detectors::Detectors,
+    history::{Control, TrialHistory},
+    proof::SlotProof,
+    silence::ShoreSilence,
+};
 pub use self::{handover::Handover, launcher::Launcher};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
@@ -94,7 +99,9 @@ impl Upgrader {
         let mut history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
         let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
         let displaced = built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)).collect();
-        let dependants = history.as_mut().map(TrialHistory::take_dependants).unwrap_or_default();
+        let control = history.as_mut().and_then(TrialHistory::take_control);
+        let Control { dependants, metrics } =
+            control.filter(|_| briefing.launch.trial.is_some()).unwrap_or_default();
         let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, dependants));
         let charter = contents.trust.bytes().clone();
         Ok(Self {
@@ -106,7 +113,7 @@ impl Upgrader {
             history,
             boat,
             proof,
-            detectors: Detectors::new(config),
+            detectors: Detectors::new(config, metrics),
             calls: BTreeMap::new(),
             rests_until: Time(0) + timers::TRIAL_DELAY,
             is_ending: false,
@@ -187,6 +194,8 @@ impl Upgrader {
                 self.proof = None;
                 if let Some(Launcher { briefing, .. }) = &mut self.launcher {
                     briefing.launch.trial.iter().for_each(|trial| briefing.slots.keep(&trial.slot));
+                    self.in_slots
+                        .retain(|it| slot_of(it).is_some_and(|it| briefing.slots.kept.contains(&it)));
                 }
                 self.copy_slots(node);
             }
@@ -351,7 +360,8 @@ impl Upgrader {
         // A trial that follows a look back drops what that left out.
         let mut kept = briefing.slots.kept.clone();
         kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
-        history.note_trial(slot, &kept, self.detectors.all_run(node), node.dependants());
+        let control = Control { dependants: node.dependants(), metrics: self.detectors.watched(node) };
+        history.note_trial(slot, &kept, self.detectors.all_run(node), control);
     }
 
     /// A trial bars the models, so one that it has kept waiting goes before the slot's next trial.

@@ -166,6 +166,7 @@ fn from_a_config_that_breaks_one_of_the_detectors_commands() {
         ("activate = 'echo no GPU; false'", "no GPU", "1\n1\n"),
         ("stop = ['/opt/no-such-program']", "`stop`", "1\n"),
         ("health = 'false'", "no sign of running", "1\n"),
+        ("health = 'echo scor=0.9 load=3'", "no sign of running", "1\n"),
     ];
     std::thread::scope(|scope| {
         for (command, why, loads) in cases {

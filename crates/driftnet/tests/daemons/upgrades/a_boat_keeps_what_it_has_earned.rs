@@ -127,15 +127,25 @@ fn a_rotation_during_a_trial_stops_nothing() {
 
 #[test]
 fn its_last_good_config_after_two_rollbacks_with_no_shore() {
+    assert_two_rollbacks_lead_to([(4, 3), (3, 2)]);
+}
+
+#[test]
+fn or_after_two_rollbacks_with_no_restart_between() {
+    assert_two_rollbacks_lead_to([(3, 4), (4, 2)]);
+}
+
+/// Each pair is a version that is rolled back, and the one that is then in force.
+fn assert_two_rollbacks_lead_to(steps: [(u32, u32); 2]) {
     let mut harbour = Harbour::launched(&["auk"]);
     (2..=4).for_each(|version| harbour.keep_config(version));
     harbour.stop("shore", Signal::TERM);
-    for version in [4, 3] {
+    for (version, in_force) in steps {
         // The daemon may end before it has answered.
         harbour.run(&format!(
             "rollback {version} --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"
         ));
-        harbour.wait_in_force(version - 1);
+        harbour.wait_in_force(in_force);
     }
     harbour.assert_loads("auk", "1\n");
 }

@@ -3,7 +3,7 @@ use std::{fs, thread, time::Duration};
 use driftnet_launcher::Slots;
 use rustix::process::Signal;
 
-use super::{CONFIG, PROGRAM, launcher};
+use super::{CONFIG, DETECTOR, PROGRAM, launcher};
 use crate::harbour::Harbour;
 
 /// A detector that is another service. The file `has` names its version.
@@ -66,9 +66,8 @@ fn a_detector_that_a_failed_start_has_stopped_is_started_again() {
     harbour.wait_until("the detector runs again", || harbour.read("auk/has") == "1\n");
 }
 
-#[test]
-fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
-    let mut harbour = with_released_commands("[detector]\nactivate = 'true'\nstop = 'true'");
+/// The boat starts alone, with its config set aside.
+fn set_aside(mut harbour: Harbour) -> Harbour {
     ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
     let mut slots: Slots = serde_json::from_str(&harbour.read("auk/data/slots.json")).unwrap();
     slots.set_aside = std::mem::take(&mut slots.kept);
@@ -77,6 +76,38 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
             .unwrap();
     }
     harbour.start_with("auk", launcher());
+    harbour
+}
+
+#[test]
+fn a_config_that_is_set_aside_runs_no_health_and_no_command_once_it_is_rolled_back() {
+    let harbour = Harbour::launched(&["auk"]);
+    harbour.publish_config(2, &format!("{SERVICE}health = 'touch ran; echo 0.9'"));
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_on("auk", CONFIG, 2);
+    harbour.configure("auk", &DETECTOR.replace("kill -0 $(cat detector.pid)", "touch own"));
+    let harbour = set_aside(harbour);
+    harbour.wait_until("its own `health` runs", || harbour.path("auk/own").exists());
+    harbour.ok(&format!("rollback 2 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
+    harbour.wait_until("its own `activate` runs", || harbour.read("auk/loads") == "1\n1\n");
+}
+
+#[test]
+fn the_commands_of_a_withdrawn_config_are_not_inherited() {
+    let harbour = with_released_commands("");
+    let starts = harbour.events("auk", "started").len();
+    harbour.at_shore("export records --records-only");
+    harbour.ok(&format!("rotate release --track {CONFIG} --withdraw 2 --fleet fleet --records records"));
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.wait_until("it leaves the config", || harbour.events("auk", "started").len() > starts);
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+    assert_ne!(harbour.read("auk/has"), "3\n");
+}
+
+#[test]
+fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
+    let harbour = set_aside(with_released_commands("[detector]\nactivate = 'true'\nstop = 'true'"));
     harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
     harbour.wait_on("auk", "default", 1);
     assert_eq!(harbour.read("auk/has"), "1\n");
@@ -91,4 +122,16 @@ fn a_trial_does_not_put_off_the_reload_of_a_dead_detector() {
     harbour.wait_until("the detector dies", || harbour.path("auk/died").exists());
     thread::sleep(Duration::from_secs(130));
     harbour.wait_until("it is loaded again", || harbour.read("auk/loads") == "1\n1\n");
+}
+
+#[test]
+fn a_damaged_nameplate_leaves_no_detector_behind() {
+    let harbour = Harbour::launched(&["auk"]);
+    let first = harbour.detector("auk");
+    harbour.publish_script(2, "echo rot > identity/boat.toml");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_on("auk", PROGRAM, 2);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert!(!harbour.is_alive("auk", &first));
 }

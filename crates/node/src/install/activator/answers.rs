@@ -2,11 +2,11 @@
 //!
 //! - A command that did not run, or failed as the daemon was ending, says nothing of its version.
 //! - A failed `check` is the version's fault. [`Retries`](crate::install::Retries) decides whose fault a failed `activate` is.
-//! - Only in a revert from a newer version does the boat fall past one that no longer loads. At any other time that would
-//!   be an unsigned step back, so it keeps trying.
+//! - Only on its way back from a newer version that is rolled back or corrupt does the boat fall past one that no longer
+//!   loads. At any other time that would be an unsigned step back, so it keeps trying.
 
 use driftnet_base::Time;
-use driftnet_release::Version;
+use driftnet_release::{Release, Version};
 use driftnet_store::Job;
 
 use super::{Activator, Change, Installed, LoadState, Step};
@@ -100,6 +100,15 @@ impl Activator {
         }
     }
 
+    /// Whether the rollback or the corruption of a newer version has led the detector back to this one.
+    fn has_fallen_back_to(&self, installed: &Installed, release: &Release) -> bool {
+        let is_astray = self.detector.watchdog.is_owed_a_stop() || self.stop().is_some();
+        let is_lost = |it: &Release| {
+            it.version > release.version && installed.has_loaded(it) && installed.is_damaged(it)
+        };
+        self.detector.has_fallen_back_to(release) || is_astray && installed.sound_or_damaged().any(is_lost)
+    }
+
     /// The next [`poll`](Self::poll) goes back to the last-known-good.
     pub(super) fn refuse(
         &mut self,
@@ -125,7 +134,7 @@ impl Activator {
                 // The detector must load something now, and it need not be what it had fallen to.
                 installed.take_back_repaired();
             }
-        } else if self.detector.has_fallen_back_to(&release) && release.version != Version::FACTORY {
+        } else if self.has_fallen_back_to(installed, &release) && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
             installed.pass_over(out, &release, Passed::Refused);
         } else {

@@ -74,6 +74,10 @@ impl Activator {
         (!self.verifying.is_empty()).then_some(is_replacing && falls_back)
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| matches!(change.step, Step::Activate { .. } | Step::Mark))
+    }
+
     pub fn is_changing(&self) -> bool {
         self.change.is_some()
     }
