@@ -27,6 +27,8 @@ pub struct Status {
     pub controls_detector: Option<bool>,
     /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
     pub current: Option<Version>,
+    /// Whether the daemon is giving the detector a model, which it has just verified. `None` from version 0.2.0.
+    pub loading: Option<bool>,
     /// Set from the end of the detector's `stop` until it confirms a version.
     pub stop: Option<Stop>,
     /// False after a start, until records have been compared with the neighbours.
@@ -101,6 +103,7 @@ impl Node {
             running: track.running(self.link.now),
             controls_detector: Some(!self.link.id.is_shore() && !track.lacks_activate()),
             current: track.current(),
+            loading: Some(track.is_loading()),
             stop: track.stop(),
             awake: self.gossip.awake(),
             second_place_error: self.second.error.clone(),
