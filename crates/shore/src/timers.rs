@@ -104,8 +104,10 @@ pub(crate) const SIGNATURE_EXPIRY: Duration = seconds(20);
 pub(crate) const HELLO_INTERVAL: Duration = seconds(1);
 /// A driver ends a connection on which nothing has arrived for this long.
 pub const SILENCE_LIMIT: Duration = seconds(8);
-/// A peer that sends no piece of a chunk for this long is not asked for as long again. A disk that fails to save a
-/// chunk gets the same pause.
+/// How often a station sends each peer its route adverts, while it takes part in a search for a model.
+pub(crate) const ADVERT_INTERVAL: Duration = seconds(4);
+/// A peer that is asked for chunks, and sends no piece or record for this long, is not asked for as long again. A disk
+/// that fails to save a chunk gets the same pause.
 pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
 
 // Several shores.
@@ -126,6 +128,8 @@ pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
 /// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs
 /// time out twice. The refusal comes at shore's next turn, and must reach the caller within 12 seconds.
 pub(crate) const MAJORITY_TIMEOUT: Duration = millis(10_500);
+/// How long a question waits for a read of the shared log, before shore answers with what it has and marks that.
+pub(crate) const QUESTION_TIMEOUT: Duration = seconds(2);
 /// An order that has been sent to the log can no longer be refused, so shore waits this long to learn how it ended.
 pub(crate) const COMMIT_TIMEOUT: Duration = seconds(30);
 /// How long the confirmation of a rollback waits for the shared log to have it.

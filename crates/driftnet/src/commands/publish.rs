@@ -141,7 +141,19 @@ impl Publish {
         let version = withdrawn.number(self.version)?;
         let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(ledger, past.fleet.as_ref()?));
         let base = ledger.base_for(version, base)?;
-        last.iter().try_for_each(|last| last.ensure_below(version))?;
+        if let Some(Err(lost)) = last.as_ref().map(|last| last.ensure_below(version)) {
+            // The note was read after the ledger, so it may only be the newer of the two.
+            let is_taken = || station.outline().is_ok_and(|now| now.releases()[0].version >= version);
+            ensure!(
+                self.records.is_none(),
+                "this key has published version {version} or a later one, which the export lacks; export again"
+            );
+            ensure!(
+                !is_taken(),
+                "another run has just published version {version} or a later one; try again"
+            );
+            return Err(lost);
+        }
         let must_ask = key.is_some() && !self.yes;
         model.inspect_for(ledger.track(), must_ask)?;
 
@@ -164,7 +176,7 @@ impl Publish {
         let record =
             manifest.sign_for(ledger.track(), &key, ledger.trust()).context("nothing was published")?;
         // This comes first, since the reply may be lost. The files of a release that never arrives count for nothing.
-        published.note(ledger, &manifest, &packed.introduced);
+        published.note_files(&manifest, &packed.introduced);
         let delivered = self.deliver(&record, &packed, past);
         // A release that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered
@@ -172,6 +184,7 @@ impl Publish {
             .err()
             .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
+        is_out.then(|| published.note_release(ledger, &manifest));
         delivered?;
         if self.destination.is_station() {
             carry::tell_of_copies(station, record.content.release().expect("a manifest was signed"));

@@ -105,7 +105,7 @@ impl Track {
             is_the_daemons_own: contents.is_the_daemons_own,
             retention,
             installed,
-            builder: Builder::new(now, &link.radio),
+            builder: Builder::new(now, &link.radio, &contents.loose_blocks),
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
