@@ -10,7 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
+use rustix::fs::{
+    Advice, CWD, IFlags, RenameFlags, fadvise, fstatfs, ioctl_getflags, ioctl_setflags, renameat_with,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -153,6 +155,15 @@ fn entry_at(path: &Path) -> io::Result<Entry> {
     })
 }
 
+/// Btrfs puts each write in new space, so a file's reserve would be of no use. It can be told not to while the file is empty.
+fn write_in_place(file: &File) -> io::Result<()> {
+    const BTRFS: u32 = 0x9123_683e;
+    if fstatfs(file)?.f_type as u32 == BTRFS {
+        ioctl_setflags(file, ioctl_getflags(file)? | IFlags::NOCOW)?;
+    }
+    Ok(())
+}
+
 impl Disk for RealDisk {
     fn kind(&self, path: &Path) -> io::Result<Kind> {
         self.at(path, |path| match fs::metadata(path)? {
@@ -219,7 +230,16 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, file: &Path) -> io::Result<()> {
-        self.change(file, |file| File::create_new(file).map(drop))
+        // Those of both places, and their drafts.
+        let is_a_log = file.to_string_lossy().starts_with(crate::SECOND_RECORDS);
+        self.change(file, |file| {
+            let made = File::create_new(file)?;
+            if is_a_log {
+                // Without that the file is as good, until the disk is full.
+                let _ = write_in_place(&made);
+            }
+            Ok(())
+        })
     }
 
     fn create_folder(&self, folder: &Path) -> io::Result<()> {

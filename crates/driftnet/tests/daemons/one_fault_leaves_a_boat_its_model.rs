@@ -1,6 +1,6 @@
 //! Damage costs a boat only what the damaged file holds.
 
-use std::{fs, sync::Arc};
+use std::{fs, process::Command, sync::Arc};
 
 use driftnet_release::{Content, Direct};
 use driftnet_store::{RealDisk, Store};
@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
-    harbour::Harbour,
+    harbour::{DRIFTNET, Harbour},
 };
 
 fn on_version_2() -> Harbour {
@@ -87,7 +87,32 @@ fn a_data_folder_that_is_emptied_under_the_daemon() {
     harbour.refused("recover --config auk/driftnet.toml", &["already running"]);
 }
 
-/// A known issue. A full copy-on-write file system refuses even a write into the log's reserve, in both places.
+/// It needs root, and is skipped on a computer that cannot mount btrfs.
+#[test]
+fn a_full_btrfs_disk_takes_a_rollback() {
+    const STORY: &str = r#"
+        truncate --size 128M image && mkfs.btrfs --quiet image && mkdir disk && mount -o loop image disk || exit 77
+        set -e; cp -a auk/identity auk/driftnet.toml disk; cd disk; mkdir data
+        "$0" boat 2> ../auk/log & trap 'kill -9 $! || true' EXIT
+        until [ "$(cat runs)" = 2 ]; do sleep 0.2; done
+        for size in 1M 4k 4k 4k; do dd if=/dev/zero of=fill bs=$size oflag=append conv=notrunc || sync fill; done
+        "$0" rollback 2 --config ../shore/driftnet.toml
+        until grep -q heard_rollback ../auk/log; do sleep 0.2; done
+        sleep 5; kill -9 $!; wait; cp -a data ../saved"#;
+    let mut harbour = on_version_2();
+    switch_off(&mut harbour);
+    let mut story = Command::new("unshare");
+    story.args(["--mount", "timeout", "300", "sh", "-c", STORY, DRIFTNET]).current_dir(harbour.path(""));
+    let output = story.output().unwrap();
+    if !rustix::process::geteuid().is_root() || output.status.code() == Some(77) {
+        return eprintln!("skipped: cannot mount btrfs");
+    }
+    assert!(output.status.success(), "{output:?}");
+    let contents = Store::open(Arc::new(RealDisk::only_to_read(harbour.path("saved"))), Arc::new(Direct));
+    assert!(contents.unwrap().1.records.iter().any(|it| matches!(it.content, Content::Rollback(_))));
+}
+
+/// A known issue. A full ZFS, or a full btrfs with a snapshot, refuses even a write into the log's reserve, in both places.
 #[test]
 #[should_panic(expected = "the rollback is lost")]
 fn a_full_disk_on_which_no_reserve_works() {
