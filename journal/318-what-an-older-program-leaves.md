@@ -12,7 +12,7 @@ case we had asked whether the old program can read our files. We had not asked w
 |---|---|
 | No look back while a summary is the only proof | It leaves a deaf boat deaf, and three crashes or a rollback of the program also lead to the old daemon. |
 | Keep the old daemon held | A hold ends with a reboot there, and would bar good versions. |
-| Mark the release `Failed` in the usual way | A try that is still ending writes over the mark, an old `retry` lifts it, and it would outlive a thief's summary. |
+| Mark the release `Failed` in the usual way | A try that is still ending writes over the mark, and an old `retry` lifts it. |
 | **A mark with a serial number out of reach, which we ignore** | Chosen. It races with nothing, and the node does not know of it. |
 
 ## Who wrote last

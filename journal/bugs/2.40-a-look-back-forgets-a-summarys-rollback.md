@@ -17,5 +17,5 @@ ignores bars. [318](../318-what-an-older-program-leaves.md) has the options.
 **Test.** `a_summarys_rollback_on_an_added_track_is_saved_as_the_last_release_reads_it`, and the check's own script with
 the real 0.2.0.
 
-**Cost.** One sector of the log for each such release. If a thief forged the summary, 0.2.0 goes on refusing that release
-on this boat after the rotation. A boat that loses `data/` loses its bars, and has only the summary in its second place.
+**Cost.** One sector of the log for each such release.
+A boat that loses `data/` loses its bars, and has only the summary in its second place.

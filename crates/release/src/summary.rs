@@ -80,10 +80,11 @@ impl Summary {
         Some(Self { track, ..summary })
     }
 
-    /// Only the key in force will do, since a rotation must end a thief's.
+    /// Like a rollback, a summary outlives the key that signed it.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
         let claimed = Self::claimed(bytes).ok_or(VerifyError::Malformed)?;
-        Self::verify_on(bytes, &trust.keys().rollout, trust.fleet())?;
+        let keys = trust.keys_of(claimed.epoch).unwrap_or(trust.keys());
+        Self::verify_on(bytes, &keys.rollout, trust.fleet())?;
         Ok(Verified(Self { signed: Bytes::copy_from_slice(bytes), ..claimed }))
     }
 
@@ -112,7 +113,7 @@ impl Summary {
         })
     }
 
-    /// Whether a summary that was once verified stands now.
+    /// Whether its key is still in force. No station takes another from the air, or passes it on.
     pub fn stands(&self, trust: &Trust) -> bool {
         trust.keys_of(self.epoch).is_some_and(|keys| keys.rollout == trust.keys().rollout)
     }

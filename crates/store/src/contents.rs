@@ -52,7 +52,7 @@ pub struct Contents {
     pub hold: Reading<Bytes>,
     /// What the second place has of the holds on every track.
     pub holds_in_second: Vec<Kept>,
-    /// Those of any track that either place has as proof of a rollback, if the key in force signed them.
+    /// Those of any track that either place has as proof of a rollback.
     pub summaries: Vec<Verified<Summary>>,
     /// The summary that went with the last run's hellos.
     pub latest_summary: Option<Verified<Summary>>,

@@ -3,7 +3,8 @@
 //! - A station passes a summary on only if it holds the rollback of every version in it. So one that a thief of the rollout
 //!   key has made up goes no further than the thief's own radio.
 //! - A boat takes a summary for the rollback of each release in it. It keeps one only if it forbids some release that
-//!   nothing else does, so there are never more than releases.
+//!   nothing else does, so there are never more than releases. No rotation ends one that is kept, since the boat cannot tell
+//!   a thief's from shore's.
 
 use driftnet_release::{Release, Summary, Verified, Version};
 
@@ -11,7 +12,7 @@ use super::Ledger;
 
 impl Ledger {
     pub(crate) fn heed(&mut self, summary: Verified<Summary>) {
-        if summary.stands(&self.trust) && !self.summaries.contains(&summary) {
+        if !self.summaries.contains(&summary) {
             self.service.take();
             self.summaries.push(summary);
         }

@@ -304,7 +304,7 @@ fn remember(boat: &mut Bench, summary: &[u8]) {
 }
 
 #[test]
-fn a_stored_summary_forbids_its_versions_while_its_key_is_in_force() {
+fn a_stored_summary_forbids_its_versions_even_after_a_rotation() {
     let ((mut boat, second), summary) = (running(), crate::bench::fleet::stored_summary());
     let mut forged = summary.clone();
     *forged.last_mut().unwrap() ^= 1;
@@ -316,6 +316,25 @@ fn a_stored_summary_forbids_its_versions_while_its_key_is_in_force() {
         |version| boat.node.ledger().is_rolled_back(&publish(version, &FLEET.factory).release);
     assert_eq!(Vec::from_iter((2..9).filter(|&version| is_rolled_back(version))), [2, 5, 6]);
 
+    let mut office = office_with(&second);
+    boat.hear(&office.rotate());
+    assert!(boat.node.ledger().is_rolled_back(&second.release));
+    let fifth = office.release_to(&mut boat, 5);
+    assert!(boat.runs(&fifth), "a thief's summary must not reach past the rotation");
+}
+
+#[test]
+fn no_rotation_undoes_a_rollback_that_it_has_only_from_a_summary() {
+    let (mut boat, second) = running();
+    let summary = Summary::new(TrackName::DEFAULT, (Epoch::FIRST, 1), [Version(2)].into_iter());
+    let signed = summary.sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
+    boat.receive(BoatId(3), Body::Messages(vec![Message::Summary(signed)]));
+    boat.pass(30);
     boat.hear(&office_with(&second).rotate());
-    assert!(!boat.node.ledger().is_rolled_back(&second.release), "a rotation must end a thief's summary");
+    for _ in 0..2 {
+        boat.pass(30);
+        boat.hear_part(&second, Part::Delta);
+        assert!(!ever_runs(&mut boat, &second) && boat.node.ledger().is_rolled_back(&second.release));
+        boat = boat.restart();
+    }
 }

@@ -1,8 +1,10 @@
 //! Keeps version 0.2.0 from running a release whose rollback only a summary proves.
 //!
-//! That program may be a boat's package, and reads only the default track's summaries. So each such release of another
-//! track gets a bar: a mark that the release has failed, which outranks every other mark and every order to retry.
-//! This program ignores bars, since a rotation may end their summary.
+//! That program may be a boat's package. It reads only the default track's summaries, and those only until a rotation. So
+//! each such release gets a bar: a mark that the release has failed, which outranks every other mark and every order to
+//! retry. This program ignores bars.
+
+use std::collections::BTreeMap;
 
 use driftnet_release::{Release, ReleaseId, Summary};
 
@@ -15,7 +17,7 @@ pub(super) const SERIAL: u64 = 1 << 62;
 #[derive(Default)]
 pub(super) struct Bars {
     proofs: Vec<Summary>,
-    unbarred: Vec<Release>,
+    unbarred: BTreeMap<ReleaseId, Release>,
 }
 
 impl Bars {
@@ -24,19 +26,18 @@ impl Bars {
     }
 
     pub fn note_release(&mut self, release: &Release) {
-        if !release.track().is_default() && !self.unbarred.contains(release) {
-            self.unbarred.push(release.clone());
-        }
+        self.unbarred.insert(release.id(), release.clone());
     }
 
     pub fn forget(&mut self, is_gone: impl Fn(&ReleaseId) -> bool) {
-        self.unbarred.retain(|release| !is_gone(&release.id()));
+        self.unbarred.retain(|id, _| !is_gone(id));
     }
 
     /// The bars that have fallen due since the last call.
     pub fn take_due(&mut self) -> Vec<Entry> {
-        let is_forbidden = |release: &mut Release| self.proofs.iter().any(|proof| proof.forbids(release));
-        self.unbarred.extract_if(.., is_forbidden).map(|release| bar(release.id())).collect()
+        let is_forbidden =
+            |_: &_, release: &mut Release| self.proofs.iter().any(|proof| proof.forbids(release));
+        self.unbarred.extract_if(.., is_forbidden).map(|(id, _)| bar(id)).collect()
     }
 }
 
