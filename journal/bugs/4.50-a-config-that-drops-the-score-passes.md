@@ -6,7 +6,7 @@
 
 **Cause.** A trial took any metric for a sign of life.
 
-**Fix.** The daemon before the trial notes which of the score and the stages' metrics it gets, and the trial needs each of them. See [319](../319-a-trial-needs-a-control.md).
+**Fix.** The daemon before the trial notes which of the score and the stages' metrics it gets, and the trial needs each of them. That alone did not pass the check's script, since the samples of the failing trial were enough for the recall. So they do not count against the model. See [319](../319-a-trial-needs-a-control.md).
 
 **Tests.** A fourth case in `from_a_config_that_breaks_one_of_the_detectors_commands`.
 

@@ -97,8 +97,8 @@ impl ProtocolLoop {
             Input::Backhaul(input) => node.handle_backhaul(now, input),
             Input::Done(done) => node.handle_done(now, done),
             Input::Detector(exit) => {
-                self.upgrader.note_exit(now, node, &exit);
-                self.tracks.of(exit.call.track).finish_command(now, node, exit)
+                let is_excused = self.upgrader.note_exit(now, node, &exit);
+                self.tracks.of(exit.call.track).finish_command(now, node, exit, is_excused)
             }
             Input::DetectorInDoubt(track) => node.doubt_detector(track),
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),

@@ -168,7 +168,8 @@ impl TrackThreads {
         }
     }
 
-    pub fn finish_command(&mut self, now: Time, node: &mut Node, exit: Exit) {
+    /// A sample that `is_excused` says nothing of the model.
+    pub fn finish_command(&mut self, now: Time, node: &mut Node, exit: Exit, is_excused: bool) {
         let call = exit.call.clone();
         let failure = if call.hook == Hook::Health {
             let answer = self.sampler.finish(&exit);
@@ -176,6 +177,8 @@ impl TrackThreads {
             let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
             match answer {
                 Some(Answer::DidNotRun) => node.handle_unrunnable_sample(now, call.track),
+                _ if is_excused && metrics.is_empty() => node.handle_unrunnable_sample(now, call.track),
+                _ if is_excused => node.handle_no_sample(now, call.track),
                 _ => node.handle_sample(now, call.track, &metrics),
             }
             failure

@@ -54,7 +54,7 @@ impl Detectors {
         })
     }
 
-    fn is_scored(&self, track: TrackName) -> bool {
+    pub fn is_scored(&self, track: TrackName) -> bool {
         let owes_none = self.owed.get(&track).is_none_or(BTreeSet::is_empty);
         self.given.get(&track).is_none_or(|given| !given.is_empty() && owes_none)
     }

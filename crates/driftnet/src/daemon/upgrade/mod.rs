@@ -203,13 +203,15 @@ impl Upgrader {
         self.review(now, node, tracks);
     }
 
-    /// Takes the end of each of the real detectors' commands.
-    pub fn note_exit(&mut self, now: Time, node: &mut Node, exit: &Exit) {
+    /// Takes the end of each of the real detectors' commands. Returns whether a fault that it shows may be the trial's, and
+    /// so must not count against the model.
+    pub fn note_exit(&mut self, now: Time, node: &mut Node, exit: &Exit) -> bool {
         self.detectors.note(exit);
         if let Some(Err(reason)) = self.proof.as_ref().map(|proof| proof.note(exit)) {
             self.tell(ToLauncher::Failing(reason));
             self.end(now, node);
         }
+        self.proof.is_some() && (exit.result.is_err() || !self.detectors.is_scored(exit.call.track))
     }
 
     pub fn note_rollback(&mut self, now: Time) {
