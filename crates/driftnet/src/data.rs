@@ -59,10 +59,11 @@ impl Data {
     pub fn open_both(config: &Config, timeout: Duration) -> Result<Self> {
         let Replicas { data, second } = Replicas::of(config);
         let (last, second_disk) = (Last::noted_in(&data), Arc::new(second.disk()));
-        let folder = config.second.clone();
+        let (folder, is_aboard) = (config.second.clone(), !identity::roster_path(&config.identity).exists());
         let read = move || {
             let is_another = last.may_differ_from(&second);
-            Remembered { is_another, ..remembered_in(&folder).unwrap_or_else(|_| Remembered::unread()) }
+            let remembered = remembered_in(&folder).ok().filter(|_| !(is_aboard && leads_nowhere(&folder)));
+            Remembered { is_another, ..remembered.unwrap_or_else(Remembered::unread) }
         };
         let reading = timed::begin(read).ok();
         let is_lost = has_lost_its_charter(&config.data);
@@ -189,6 +190,11 @@ pub fn glance(config: &Config) -> Result<Contents> {
 pub fn read_second(folder: &Path, timeout: Duration) -> Result<Remembered> {
     let folder = folder.to_owned();
     timed::within(timeout, move || remembered_in(&folder))
+}
+
+/// Whether a second place is a link to a disk that has not come up. A boat takes that for unread, and shore for another.
+pub fn leads_nowhere(second: &Path) -> bool {
+    second.is_symlink() && !second.exists()
 }
 
 fn remembered_in(second: &Path) -> Result<Remembered> {

@@ -1,6 +1,6 @@
 //! Finds what a data folder holds of one track, from the names of its files and from its log.
 
-use driftnet_release::{BitSet, Part, Record, Release, Summary, Verified};
+use driftnet_release::{BitSet, Part, Record, Release, Summary, TrackName, Verified};
 
 use crate::{
     Contents, Mark, Reading, Store,
@@ -19,6 +19,8 @@ pub(crate) struct Stock<'a> {
     pub chunks: Vec<String>,
     pub folders: Vec<String>,
     pub from_second: &'a [Verified<Record>],
+    /// The tracks on which the second place says that a hold is keeping a version.
+    pub held: Vec<TrackName>,
 }
 
 impl Stock<'_> {
@@ -90,9 +92,12 @@ impl Stock<'_> {
 
     fn follow_current(&self, contents: &mut Contents) {
         let is_current = |release: &Release| self.store.is_current(release).unwrap_or(false);
-        // `recover` has gone back to it, and the detector may have started on it.
-        for (release, mark) in &mut contents.marks {
-            if *mark == Mark::LeftDamaged && is_current(release) {
+        for (release, mark) in contents.marks.iter_mut().filter(|(_, mark)| *mark == Mark::LeftDamaged) {
+            if self.held.contains(&release.track()) {
+                // The return is a move forward, which waits for the hold.
+                *mark = Mark::PassedOver(0);
+            } else if is_current(release) {
+                // `recover` has gone back to it, and the detector may have started on it.
                 *mark = Mark::Loaded;
             }
         }

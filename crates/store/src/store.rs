@@ -80,7 +80,7 @@ impl Store {
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
-        let (holds_in_second, remembered) = remembered.into_iter().partition(Kept::is_of_a_hold);
+        let (holds_in_second, remembered): (Vec<_>, _) = remembered.into_iter().partition(Kept::is_of_a_hold);
         let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
@@ -102,7 +102,9 @@ impl Store {
             unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
-        let stock = Stock { store: &store, releases, chunks, folders, from_second: &from_second };
+        let held_on = |entry: &Kept| if let Kept::HeldOn(track, ..) = entry { Some(*track) } else { None };
+        let held = holds_in_second.iter().filter_map(held_on).collect();
+        let stock = Stock { store: &store, releases, chunks, folders, from_second: &from_second, held };
         let of_track = |factory: &Release| {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {

@@ -12,7 +12,7 @@ use super::{Format, timers};
 use crate::{
     config::Config,
     control::Client,
-    data::{SECOND_IS_UNREAD, of_track, read_second},
+    data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
     no_model,
     unsaved::Unsaved,
 };
@@ -50,6 +50,7 @@ fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     let mut remembered =
         read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
+    remembered.is_unread = remembered.is_unread || leads_nowhere(&config.second);
     remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)

@@ -100,6 +100,17 @@ fn one_that_cannot_be_read_keeps_a_detector_from_starting_by_itself() {
 }
 
 #[test]
+fn so_does_a_link_to_a_disk_that_has_not_come_up() {
+    let harbour = after_a_rollback();
+    bring_back(&harbour, "a");
+    fs::rename(harbour.path("a/second"), harbour.path("card")).unwrap();
+    std::os::unix::fs::symlink(harbour.path("mount/second"), harbour.path("a/second")).unwrap();
+    for command in ["guard", "recover"] {
+        harbour.refused(&format!("{command} --config a/driftnet.toml"), &["second place"]);
+    }
+}
+
+#[test]
 fn guard_looks_at_the_link_though_the_daemon_vouches_for_a_version() {
     let mut harbour = after_a_rollback();
     harbour.start("a");

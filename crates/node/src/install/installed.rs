@@ -366,12 +366,18 @@ impl Installed {
         self.save_tries(out, release, false);
     }
 
-    /// The detector has loaded this version, so the boat has fallen past any newer one that is damaged.
+    /// The detector has loaded this version, so the boat has fallen past any newer one that is damaged or set aside.
     pub fn pass_over_newer(&mut self, out: &mut Outputs, ledger: &Ledger, loaded: &Release) {
         let newer = self.fallbacks(ledger).take_while(|built| built.release.version > loaded.version);
         let newer: Vec<_> =
             newer.filter(|built| built.passed_over.is_none()).map(|it| it.release.clone()).collect();
-        newer.iter().for_each(|release| self.pass_over(out, release, Passed::Damaged));
+        for release in &newer {
+            self.pass_over(
+                out,
+                release,
+                if self.is_set_aside(release) { Passed::Refused } else { Passed::Damaged },
+            );
+        }
     }
 
     /// Makes the versions that were left only for damage plain fallbacks again. Returns the newest.

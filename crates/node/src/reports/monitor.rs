@@ -38,6 +38,8 @@ pub(crate) struct Monitor {
     followed: Vec<(ReleaseId, usize)>,
     /// What the detector ran at the last review.
     loaded: Option<Version>,
+    /// The track was declared with no model, and the boat is still on that.
+    has_no_model: bool,
     /// When each group mate was last heard. The table of neighbours forgets a silent boat too soon for that.
     mates_heard: BoatMap<Time>,
     /// The outcome of stepping back that was last logged.
@@ -65,6 +67,7 @@ impl Monitor {
             licensed: Vec::new(),
             followed: Vec::new(),
             loaded: None,
+            has_no_model: false,
             mates_heard: BoatMap::default(),
             logged: None,
             saved: Saved { is_running: true, ..saved },
@@ -82,12 +85,18 @@ impl Monitor {
     /// Call before the activator chooses a version.
     pub fn steer(&mut self, now: Time, ledger: &Ledger, table: &ChunkTable, installed: &mut Installed) {
         let is_ready = |release: &Release| held_percent(installed, table, release) == 100;
-        let needs_baseline = self.logbook.needs_baseline(now);
+        self.has_no_model =
+            installed.last_known_good(ledger).is_some_and(|it| it.model == Release::blank().model);
+        let needs_baseline = self.needs_baseline(now);
         self.turns.count(now, needs_baseline, |version| ledger.release(version).is_some_and(is_ready));
         if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat)) {
             self.follow_stages(now, ledger);
         }
         installed.set_aside(self.set_aside());
+    }
+
+    fn needs_baseline(&self, now: Time) -> bool {
+        !self.has_no_model && self.logbook.needs_baseline(now)
     }
 
     pub fn set_aside(&self) -> impl Iterator<Item = Version> {
@@ -149,7 +158,7 @@ impl Monitor {
     /// measure what the version is to be compared with.
     pub fn delays(&self, now: Time, version: Version) -> bool {
         self.turns.is_waiting(version)
-            || self.logbook.needs_baseline(now) && self.turns.has_time_for_a_baseline(version)
+            || self.needs_baseline(now) && self.turns.has_time_for_a_baseline(version)
     }
 
     /// Follows what the detector runs, takes a sample if one is due, and saves what has changed.

@@ -1,13 +1,13 @@
 //! Forward only under a stage and no hold, back only for a rollback, and after a restart to where it was.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use crate::aboard::{Aboard, obeys};
 use crate::bench::FLEET;
 use crate::office::Office;
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, Stage, TrackName, Version};
-use driftnet_store::Lane;
+use driftnet_release::{BoatId, Direct, Part, Stage, TrackName, Version};
+use driftnet_store::{Kept, Lane, RealDisk, Remembered, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -258,6 +258,7 @@ fn runs_with_crashes(is_licensed: bool, is_held: bool, crashes: impl Fn(u32, usi
             boat.bench.node.resume_hold(TrackName::DEFAULT, if is_held { HOUR } else { Duration::ZERO });
         }
     }
+    assert_eq!(boat.bench.recover().ok(), boat.has.map(Version));
     boat.loads()
 }
 
@@ -284,4 +285,15 @@ fn after_corruption_it_falls_past_a_version_that_does_not_load() {
         |hook, version| Some(Answer::of(!hook.loads() || version != 2)),
         |boat| boat.has == Some(1),
     );
+}
+
+#[test]
+fn recover_does_not_move_a_held_boat_to_a_repaired_version() {
+    let mut boat = repaired_by_air(HOUR);
+    boat.pass(30, obeys);
+    let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BoatId(1))];
+    let (disk, second) =
+        (RealDisk::new(boat.bench.path("")), Remembered { entries, ..Remembered::default() });
+    let (store, contents) = Store::open_with(Arc::new(disk), Arc::new(Direct), None, second).unwrap();
+    assert_eq!(store.recover(&contents, || false).unwrap().version, Version(1));
 }
