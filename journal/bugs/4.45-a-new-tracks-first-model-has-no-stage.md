@@ -10,4 +10,4 @@
 
 **Tests.** `a_track_with_no_model_runs_its_first_only_under_a_stage_and_stops_it_at_a_rollback`.
 
-**Cost.** `status` says that such a boat runs 1. The first model has no baseline to be compared with. The daemon and `guard` of 0.2.0 take the placeholder for a model.
+**Cost.** `status` says that such a boat runs 1. The first model has no baseline to be compared with, so in a trial with six boats shore passed no stage by itself. The daemon and `guard` of 0.2.0 take the placeholder for a model.

@@ -149,3 +149,15 @@ fn a_daemon_that_keeps_crashing_in_a_revert_still_listens_before_it_loads() {
         assert!(bench.node.status().running.is_none(), "it loaded before it had listened");
     }
 }
+
+#[test]
+fn but_a_long_check_ends_on_a_detector_that_loads_only_the_new_version() {
+    let mut boat = Aboard { has: None, ..Aboard::on(2).restart() };
+    boat.deliver(3);
+    let mut checked_s = 0;
+    let detector = |hook: Hook, version| {
+        checked_s = if hook == Hook::Check { checked_s + 1 } else { 0 };
+        (hook != Hook::Check || checked_s > 200).then_some(Answer::of(!hook.loads() || version == 3))
+    };
+    boat.pass_until(detector, |boat| boat.has == Some(3));
+}
