@@ -3,10 +3,9 @@
 import os
 
 from harness.commands import must, run
-from harness.fleets import fleet
 from harness.models import model
 from harness.outcome import demand
-from harness.setting import CONTROL, FLEET, TOP
+from harness.setting import CONTROL, TOP
 
 
 def test_a_repeated_enrol_doubles_the_fleet():

@@ -2,14 +2,13 @@
 
 import time
 
-from harness.commands import must, office, publish, rotate, stage_for_all
-from harness.daemons import kill, spawn, start, stop
-from harness.detectors import COMPLETE, loaded, loads
-from harness.fleets import fleet, watched_fleet
+from harness.commands import must, publish, stage_for_all
+from harness.daemons import kill, start, stop
+from harness.fleets import fleet
 from harness.models import model
 from harness.outcome import demand, slow, until
-from harness.setting import CONTROL, FLEET, PROGRAM, TOP
-from harness.status import NOTIFY, log, notified, running, status
+from harness.setting import CONTROL
+from harness.status import NOTIFY, notified, running, status
 
 
 @slow

@@ -1,9 +1,7 @@
 """An order that was confirmed has no effect, or its outcome is forgotten."""
 
-import time
-
 from harness.commands import must, publish, rotate, run, stage_for_all
-from harness.detectors import loaded, loads
+from harness.detectors import loaded
 from harness.fleets import watched_fleet
 from harness.models import tuned
 from harness.network import out_of_range
