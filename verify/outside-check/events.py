@@ -19,7 +19,7 @@ SLACK = 1.0
 PAGE_AGE = 2.0
 UNWRITABLE = ("read_only", "hung", "full")
 SECOND_UNWRITABLE = tuple(f"second_{kind}" for kind in UNWRITABLE)
-# The exit code of an order that is in force, but synced nowhere.
+# The exit code of an order that is in force, but not synced in every place.
 UNSYNCED = 6
 # And of one that the station never answered.
 UNANSWERED = 7

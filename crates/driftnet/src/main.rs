@@ -4,7 +4,7 @@ use clap::Parser;
 use driftnet::{Unanswered, Unfinished};
 use driftnet_node::Unconfirmed;
 
-/// The exit code of an order that is in force, but synced nowhere.
+/// The exit code of an order that is in force, but not synced in every place.
 const UNSYNCED: u8 = 6;
 /// And of one that the station never answered, which may or may not be.
 const UNANSWERED: u8 = 7;

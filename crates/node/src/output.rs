@@ -90,7 +90,7 @@ pub enum Unconfirmed {
     /// The order has no effect, and never will.
     #[error("{0}")]
     Refused(String),
-    #[error("it is in force, but synced nowhere, so a restart may undo it; see to the disk: {0}")]
+    #[error("it is in force, but not synced in every place, so it may be lost; see to the disk: {0}")]
     Unsynced(String),
     /// The order was sent to the log that shores share, and no answer came.
     #[error("the order was sent to the shared log, and may or may not be in it: {0}")]
@@ -100,6 +100,18 @@ pub enum Unconfirmed {
          that another holds it"
     )]
     Uncopied,
+}
+
+impl Unconfirmed {
+    /// The answer to an order that is in force, given how its save has ended in each place.
+    pub fn unless_in_both(data: Result<(), String>, second: Result<(), String>) -> Result<(), Self> {
+        Err(Self::Unsynced(match (data, second) {
+            (Ok(()), Ok(())) => return Ok(()),
+            (Ok(()), Err(why)) => format!("it is saved only in the data folder ({why})"),
+            (Err(why), Ok(())) => format!("it is saved only in the second place ({why})"),
+            (Err(why), Err(_)) => format!("it is synced nowhere, so a restart may undo it ({why})"),
+        }))
+    }
 }
 
 /// Matches an [`Output::Submitted`] to the request that it answers.

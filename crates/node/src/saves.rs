@@ -117,8 +117,10 @@ impl Save {
         matches!(self.effect, Effect::InForce { .. })
     }
 
-    pub fn has_waited_for_answer(&self, now: Time) -> bool {
-        matches!(self.effect, Effect::InForce { since } if now - since >= timers::SYNC_TIMEOUT)
+    /// The release that the save publishes, or publishes again.
+    pub fn release(&self) -> Option<&Release> {
+        let mut own = self.records().chain(&self.known).filter(|record| !record.content.is_roots());
+        self.delta.as_ref().or_else(|| own.next().filter(|_| own.next().is_none())?.content.release())
     }
 
     fn is_refusable(&self) -> bool {

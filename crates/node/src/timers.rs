@@ -49,6 +49,9 @@ pub const SPARE_CHECK_INTERVAL: Duration = seconds(60);
 pub const OLD_SPARE_CHECK_INTERVAL: Duration = seconds(6 * 3600);
 /// The first wait after a copy fails. The wait doubles, since each try may fill the place before it fails.
 pub const SPARE_RETRY: Duration = seconds(10);
+/// How long a publisher waits for the copy of a small delta, and how much longer for a large one.
+pub const SPARE_TIMEOUT: Duration = seconds(15);
+pub const SPARE_TIME_PER_MEGABYTE: Duration = Duration::from_millis(200);
 /// How long after a start shore waits for what the second place may give back.
 pub const SPARE_RESTORE_TIMEOUT: Duration = seconds(30);
 

@@ -69,16 +69,10 @@ def an_order_that_is_synced_nowhere_says_so_and_is_in_force(r: Record) -> Cases:
         "publish", "rollback", "stage", "import", "pause", "resume", "begin", "promote", "retry"
     ):
         faults = r.faults(c.at, [*UNWRITABLE, *SECOND_UNWRITABLE], c.t, c.end)
-        failing = {f.what for f in faults}
         throughout = {f.what for f in faults if f.t < c.t - SLACK and f.end > c.end}
         if c.rc == UNSYNCED:
-            needless = (
-                failing.isdisjoint(UNWRITABLE)
-                or c.verb == "rollback"
-                and failing.isdisjoint(SECOND_UNWRITABLE)
-            )
             yield (
-                not needless or r.died_under(c),
+                bool(faults) or r.died_under(c),
                 f"{r.said(c)} exited {c.rc}, though it could have been synced",
             )
             until = min([f.t for f in r.faults(c.at, ["down"], c.end, math.inf)], default=math.inf)
@@ -87,8 +81,8 @@ def an_order_that_is_synced_nowhere_says_so_and_is_in_force(r: Record) -> Cases:
                 v for v in later if c.verb in ("rollback", "pause") and effect_is_shown(r, c, v) is False
             ]
             yield not lacking, f"{r.said(c)} exited {c.rc}, and was not in force"
-        elif c.rc == 0 and c.verb == "rollback" and throughout >= {"read_only", "second_read_only"}:
-            yield was_saved_earlier(r, c), f"{r.said(c)} exited 0, and neither place could be written"
+        elif c.rc == 0 and c.verb == "rollback" and throughout & {"read_only", "second_read_only"}:
+            yield was_saved_earlier(r, c), f"{r.said(c)} exited 0, and a place could not be written"
 
 
 def was_saved_earlier(r: Record, c: Event) -> bool:
@@ -277,7 +271,7 @@ def waiting_ends_with_the_true_exit_code(r: Record) -> Cases:
             3: r.forbidden[c.version] < c.end,
             4: c.end - c.t > int(r.option(c, "--timeout")[:-1]) - SLACK,
             5: newer,
-            UNSYNCED: r.faults("shore", UNWRITABLE, c.t, c.end),
+            UNSYNCED: r.faults("shore", [*UNWRITABLE, *SECOND_UNWRITABLE], c.t, c.end),
             1: not begun
             or bool(
                 r.faults("shore", ["down"], c.t - 3, c.t)

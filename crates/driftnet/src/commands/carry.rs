@@ -5,8 +5,6 @@ use std::{
     io::{self, BufReader, Read, Seek, Write},
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
-    thread,
-    time::Instant,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,7 +18,6 @@ use super::{
     ClientArgs, Format, list,
     restored::caught_up,
     terminal::{bar, busy},
-    timers,
 };
 use crate::{
     BundleReader,
@@ -154,42 +151,18 @@ fn ensure_kept(release: &Release, outline: &Ledger, station: &Client) -> Result<
     Ok(())
 }
 
-/// A delta takes minutes to spread, and meanwhile only shore's second place can have another copy.
+/// Call once the station has confirmed the release. A delta takes minutes to spread.
 pub fn tell_of_copies(station: &Client, release: &Release) {
-    let version = release.version;
-    let shores = station.status().ok().and_then(|it| it.fleet).map(|fleet| fleet.shores).unwrap_or_default();
-    if !shores.is_empty() {
-        return warn(crate::status::shores::copies(&shores, version));
-    }
-    match wait_for_spare(station, release) {
-        Ok(()) => warn(format_args!(
+    let (version, Ok(StationStatus { fleet, .. })) = (release.version, station.status()) else { return };
+    match fleet.map(|fleet| fleet.shores) {
+        Some(shores) if !shores.is_empty() => warn(crate::status::shores::copies(&shores, version)),
+        Some(_) => warn(format_args!(
             "Version {version} is saved here and in the second place, and no other station has it until it has spread."
         )),
-        Err(why) => warn(format_args!(
-            "Warning: version {version} is saved only in the data folder ({why:#}), and no other station has it until it has \
-             spread. Keep your copy until `driftnet status` shows that boats hold it."
+        None => warn(format_args!(
+            "Warning: version {version} is saved only in the data folder (a boat's second place takes no release), and no \
+             other station has it until it has spread. Keep your copy until `driftnet status` shows that boats hold it."
         )),
-    }
-}
-
-fn wait_for_spare(station: &Client, release: &Release) -> Result<()> {
-    let (start, station, id) = (
-        Instant::now(),
-        station.on_track(release.track()).with_timeout(timers::SPARE_COPY_TIMEOUT),
-        release.id().0.to_string(),
-    );
-    loop {
-        let StationStatus { status, fleet, .. } = station.status()?;
-        ensure!(fleet.is_some(), "a boat's second place takes no release");
-        let it = status.releases.into_iter().find(|it| it.id == id).context("it is no longer listed")?;
-        if it.spared {
-            return Ok(());
-        }
-        if let Some(error) = it.spare_error.or(status.second_place_error) {
-            bail!("the second place failed: {error}");
-        }
-        ensure!(start.elapsed() < timers::SPARE_COPY_TIMEOUT, "the second place has not confirmed its copy");
-        thread::sleep(timers::SPARE_COPY_POLL_INTERVAL);
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use driftnet_node::Unconfirmed;
 use driftnet_release::{BoatId, printable};
 use driftnet_shore::{Addressees, BoatView, FleetView, Order, Refusal};
 use serde::Serialize;
@@ -57,7 +58,11 @@ impl Logs {
             return format.print(&saved(&shore, &whom)?).map(|()| ExitCode::SUCCESS);
         }
         let asked_at = Instant::now();
-        let fleet = shore.order(Order::Logs(whom.clone()))?;
+        let fleet = match shore.order(Order::Logs(whom.clone())) {
+            // The request is out, and a log counts only once it has come.
+            Err(error) if error.is::<Unconfirmed>() => look(&shore).context(error)?,
+            fleet => fleet?,
+        };
         let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
         let names: Vec<_> = whom.among(&fleet).map(|boat| boat.name.clone()).collect();
         let awaited = |fleet: &FleetView| {

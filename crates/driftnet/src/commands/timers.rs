@@ -29,10 +29,6 @@ pub(super) const BASE_BUILD_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) const BASE_FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a command asks whether the base is built.
 pub(super) const BASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a command waits for the second place's copy of a delta, which suits the usual delta on a slow card.
-pub(super) const SPARE_COPY_TIMEOUT: Duration = Duration::from_secs(15);
-/// How often a command asks whether the second place has its copy.
-pub(super) const SPARE_COPY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 // Backups.
 

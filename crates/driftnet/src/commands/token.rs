@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use driftnet_node::Unconfirmed;
 use driftnet_release::TrackName;
 use driftnet_shore::{Order, Role};
 use serde::{Deserialize, Serialize};
@@ -100,10 +101,10 @@ impl Token {
         let shore = self.station().client()?;
         match self {
             Self::Create { new, .. } => {
-                let created = new.create(&shore)?;
+                let (created, synced) = new.create(&shore)?;
                 let Created { name, role, token } = &created;
                 warn(format_args!("Made the {role} token {name}. Keep it secret: it cannot be shown again."));
-                format.tell(&created, token)
+                format.tell(&created, token).and(synced)
             }
             Self::List(_) => format.print(&list(&shore)?),
             Self::Confirm(_) => {
@@ -126,12 +127,15 @@ impl Token {
 }
 
 impl NewToken {
-    /// The secret is drawn here, and only its hash goes into the order.
-    pub fn create(self, shore: &Client) -> Result<Created> {
+    /// The secret is drawn here, and only its hash goes into the order. A token that some place lacks works, so it comes
+    /// with that error.
+    pub fn create(self, shore: &Client) -> Result<(Created, Result<()>)> {
         let (Self { name, role }, shore) = (self, shore.on_track(TrackName::DEFAULT));
         let token = TokenSecret::random(shore.about()?.pin.context(driftnet_shore::Refusal::NotShore)?);
-        shore.order(Order::MakeToken { name: name.clone(), role, hash: token.hash() })?;
-        Ok(Created { name, role, token: token.to_string() })
+        match shore.order(Order::MakeToken { name: name.clone(), role, hash: token.hash() }) {
+            Err(error) if !error.is::<Unconfirmed>() => Err(error),
+            synced => Ok((Created { name, role, token: token.to_string() }, synced.map(drop))),
+        }
     }
 }
 

@@ -176,7 +176,7 @@ pub enum Reply {
     Notified(Vec<String>),
     /// Shore's whole list of published files.
     FileList(Lines),
-    /// The order is in force, and this is why it is synced nowhere.
+    /// The order is in force, and this is why some place lacks it.
     Unsynced(String),
     /// The start of the bundle has taken effect, and the rest is refused.
     Unfinished(String),

@@ -171,7 +171,7 @@ fn start(
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
     let (leases, holds) = lease::LeaseWriter::start(&replicas, &tracks, &post)?;
-    let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
+    let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.is_some(), &post)
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {

@@ -64,9 +64,6 @@ impl Operator {
             VerifiedRequest::FileList(lines) => {
                 return answer.send(Reply::FileList(node.merge_file_list(track, lines)));
             }
-            VerifiedRequest::IsSaved => {
-                return answer.send(node.unsaved().map_or(Reply::Done, |why| Reply::Unsynced(why.into())));
-            }
             VerifiedRequest::Order(order, caller) => {
                 (node.order_as(now, track, order, Some(caller)), Some(track))
             }

@@ -45,8 +45,6 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(40);
 pub const REPLY_POLL: Duration = Duration::from_millis(500);
 /// The wait after `accept` fails. It fails when descriptors run out, which takes time to pass.
 pub const ACCEPT_RETRY: Duration = Duration::from_secs(1);
-/// How long an order waits for the data folder to name the second place. The node waits as long for a disk that hangs.
-pub const SECOND_PLACE_NOTE_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long shore's disk has to read the logs that boats have sent.
 pub const BOAT_LOGS_TIMEOUT: Duration = Duration::from_secs(30);
 

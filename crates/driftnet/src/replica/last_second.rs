@@ -5,10 +5,7 @@
 
 use std::{
     io,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        mpsc::{self, Sender},
-    },
+    sync::mpsc::{self, Sender},
     thread,
     time::Duration,
 };
@@ -16,7 +13,6 @@ use std::{
 use anyhow::Result;
 
 use super::{Replica, ReplicaId, Replicas};
-use crate::timed;
 
 const FILE: &str = "last-second";
 /// A medium may be mounted at any time.
@@ -57,27 +53,20 @@ impl Last {
     }
 }
 
-/// What the note says now. It is kept in memory, since the data folder may die.
-#[derive(Clone)]
+/// What the note says now.
 pub struct Note {
-    last: Arc<Mutex<Last>>,
+    last: Last,
     replicas: Replicas,
 }
 
 impl Note {
     pub fn read(replicas: &Replicas) -> Self {
-        Self { last: Arc::new(Mutex::new(Last::noted_in(&replicas.data))), replicas: replicas.clone() }
-    }
-
-    /// Whether a place may be in use that the note does not name, so that a start without that place would not miss it.
-    pub fn may_be_of_another(&self) -> bool {
-        let second = self.replicas.second.clone();
-        timed::briefly(move || Ok(second.id())).map_or(true, |found| self.last().misses(found))
+        Self { last: Last::noted_in(&replicas.data), replicas: replicas.clone() }
     }
 
     /// Keeps the note true, on a thread of its own since either disk may hang. It begins when it is told to: until shore
     /// has saved the pause that another place calls for, only the old note can tell the next start of it.
-    pub fn follow(self, charter: Vec<u8>) -> io::Result<Sender<()>> {
+    pub fn follow(mut self, charter: Vec<u8>) -> io::Result<Sender<()>> {
         let (begin, told) = mpsc::channel();
         let follow = move || {
             let Ok(()) = told.recv() else { return };
@@ -91,18 +80,14 @@ impl Note {
         Ok(begin)
     }
 
-    fn update(&self, charter: &[u8]) -> Result<()> {
+    fn update(&mut self, charter: &[u8]) -> Result<()> {
         let Replicas { data, second } = &self.replicas;
         let Some(id) = second.id()? else { return Ok(()) };
         // The note comes first, because a write to the second place may hang.
-        if *self.last() != Last::Used(id.clone()) {
+        if self.last != Last::Used(id.clone()) {
             data.save(FILE, &serde_json::to_vec(&id)?)?;
-            *self.last() = Last::Used(id);
+            self.last = Last::Used(id);
         }
         if second.has_charter(charter) == Some(true) { second.draw_id() } else { Ok(()) }
-    }
-
-    fn last(&self) -> MutexGuard<'_, Last> {
-        self.last.lock().expect("a panic ends the daemon")
     }
 }

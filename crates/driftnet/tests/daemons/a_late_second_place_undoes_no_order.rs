@@ -37,7 +37,7 @@ fn about_to_roll_out(disk: &FaultyDisk) -> Harbour {
 /// Gives an order that the data folder fails to save, and kills shore.
 fn order_in_second_place_only(harbour: &mut Harbour, disk: &FaultyDisk, order: &str) {
     let _failing = disk.fault(Calls::CHANGE, LOG, EIO);
-    harbour.at_shore(order);
+    harbour.at_shore_only_in("second place", order);
     harbour.stop("shore", Signal::KILL);
 }
 
@@ -73,7 +73,7 @@ fn nor_while_the_medium_that_its_link_names_is_missing() {
     kill_once_its_log_has(&mut harbour, 2);
     harbour.start_with("shore", disk.driftnet());
     let _failing = disk.fault(Calls::CHANGE, LOG, EIO);
-    harbour.at_shore("rollout 2 pause");
+    harbour.at_shore_only_in("second place", "rollout 2 pause");
     harbour.stop("shore", Signal::KILL);
 
     fs::rename(harbour.path("card"), harbour.path("unmounted")).unwrap();
@@ -211,13 +211,13 @@ fn or_the_medium_was_mounted_just_before_the_pause() {
 }
 
 #[test]
-fn a_place_that_was_noted_confirms_a_pause_though_the_data_folder_is_dead() {
+fn a_place_that_was_noted_saves_a_pause_though_the_data_folder_is_dead() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
     harbour.wait_until("the place is noted", || harbour.path("shore/data/last-second").exists());
     restart(&mut harbour, &disk);
     let _dead = disk.fault(Calls::CHANGE | Calls::READ, "shore/data", EIO);
-    harbour.at_shore("rollout 2 pause");
+    harbour.at_shore_only_in("second place", "rollout 2 pause");
 }
 
 #[test]

@@ -161,7 +161,7 @@ fn of_a_release_that_is_refused_in_a_fleet_with_amendments() {
     harbour.ok("revoke --fleet fleet brant");
     let _second = disk.fault(Calls::CHANGE, "shore/second", EIO);
     harbour.start_with("shore", disk.driftnet());
-    harbour.at_shore("import fleet/amendments");
+    harbour.at_shore_only_in("data folder", "import fleet/amendments");
     for path in ["shore/data/chunks", "shore/data"] {
         let _fault = disk.fault(Calls::CHANGE, path, EIO);
         let output = harbour.run(&format!("{PUBLISH} {SHORE}"));

@@ -1,4 +1,4 @@
-//! Whatever shore's disks do, an order is done and synced, refused for good, or said to be in force but synced nowhere.
+//! Whatever shore's disks do, an order is synced in both places, refused for good, or said to be in force but unsynced.
 //! Its exit code, the status and the audit log agree on which, and still do after a restart.
 
 use std::{collections::BTreeSet, fs, thread, time::Duration};
@@ -13,6 +13,9 @@ use crate::{
 
 const LOG: &str = "shore/data/records";
 const SECOND: &str = "shore/second";
+const IN_DATA: &str = "only in the data folder";
+const IN_SECOND: &str = "only in the second place";
+const NOWHERE: &str = "synced nowhere";
 /// A save writes and syncs one copy of the log, and then the other.
 const CALLS_IN_A_SAVE: u32 = 4;
 
@@ -88,9 +91,17 @@ fn harbour_on(disk: &FaultyDisk) -> Harbour {
     harbour
 }
 
+fn obey(harbour: &Harbour, line: &str, second_works: bool) {
+    _ = if second_works { harbour.at_shore(line) } else { harbour.at_shore_only_in("data folder", line) };
+}
+
 fn prepare(harbour: &Harbour, order: &Order, version: u32) {
+    prepare_with(harbour, order, version, true);
+}
+
+fn prepare_with(harbour: &Harbour, order: &Order, version: u32, second_works: bool) {
     for &line in order.before {
-        harbour.at_shore(&line.replace('V', &version.to_string()));
+        obey(harbour, &line.replace('V', &version.to_string()), second_works);
         let is_staged = || percent(&harbour.status("shore"), version) == 50.0;
         harbour.wait_until("the rollout has its first stage", || line != BEGIN || is_staged());
     }
@@ -110,30 +121,36 @@ fn took_effect(harbour: &Harbour, order: &Order, version: u32, before: &Value) -
     shows
 }
 
-/// Fails `lasting` calls from each in turn, and returns the exit codes that this brought.
-fn fail_each_call(orders: &[Order], path: &str, lasting: u32, second_works: bool) -> BTreeSet<i32> {
+/// Fails `lasting` calls from each in turn, and returns the exit codes that this brought, with the places that they name.
+fn fail_each_call(
+    orders: &[Order],
+    path: &str,
+    lasting: u32,
+    second_works: bool,
+) -> BTreeSet<(i32, &'static str)> {
     let disk = FaultyDisk::new();
     let (mut harbour, mut codes) = (harbour_on(&disk), BTreeSet::new());
     let _second = (!second_works).then(|| disk.fault(Calls::CHANGE, SECOND, EIO));
     harbour.wait_until("shore has met a boat", || harbour.status("shore")["fleet"]["recovered"] == true);
     let cases = orders.iter().flat_map(|order| (1..=CALLS_IN_A_SAVE).map(move |nth| (order, nth)));
     for (version, (order, nth)) in (2..).zip(cases) {
-        prepare(&harbour, order, version);
+        prepare_with(&harbour, order, version, second_works);
         let before = harbour.status("shore");
         let fault = disk.fault_at(nth..=nth.saturating_add(lasting - 1), Calls::CHANGE, path, EIO);
         let (code, said) = give(&harbour, order, version);
         let case = format!("`{}` exited {code} when call {nth} failed: {said}", order.line);
         assert_eq!(took_effect(&harbour, order, version, &before), code != 1, "{case}");
-        assert_eq!(said.contains("in force, but synced nowhere"), code == 6, "{case}");
+        let place = [IN_DATA, IN_SECOND, NOWHERE].into_iter().find(|it| said.contains(it));
+        assert_eq!([said.contains("it is in force"), place.is_some()], [code == 6; 2], "{case}");
         harbour.wait_until(&format!("the fault strikes; {case}"), || fault.struck() > 0);
         drop(fault);
-        codes.insert(code);
+        codes.insert((code, place.unwrap_or_default()));
         // An abort ends any rollout, and is saved only with all that came before.
         if !release(&harbour.status("shore"), version).is_null() {
-            harbour.at_shore(&format!("rollout {version} abort"));
+            obey(&harbour, &format!("rollout {version} abort"), second_works);
         }
     }
-    prepare(&harbour, &ORDERS[1], 1000);
+    prepare_with(&harbour, &ORDERS[1], 1000, second_works);
     let before = effects(&harbour);
     harbour.stop("ada", Signal::KILL);
     harbour.stop("shore", Signal::KILL);
@@ -144,22 +161,23 @@ fn fail_each_call(orders: &[Order], path: &str, lasting: u32, second_works: bool
 
 #[test]
 fn one_call_that_fails_leaves_the_order_synced_in_the_other_copy() {
-    assert_eq!(fail_each_call(&ORDERS, LOG, 1, false), [0].into());
+    assert_eq!(fail_each_call(&ORDERS, LOG, 1, false), [(6, IN_DATA)].into());
+    assert_eq!(fail_each_call(&ORDERS, LOG, 1, true), [(0, "")].into());
 }
 
 #[test]
 fn when_the_data_folder_fails_an_order_is_refused_or_synced_in_the_second_place() {
-    assert_eq!(fail_each_call(&ORDERS, LOG, u32::MAX, true), [0, 1].into());
+    assert_eq!(fail_each_call(&ORDERS, LOG, u32::MAX, true), [(0, ""), (1, ""), (6, IN_SECOND)].into());
 }
 
 #[test]
 fn when_both_places_fail_an_order_that_cannot_be_refused_exits_6() {
-    assert_eq!(fail_each_call(&ORDERS, LOG, u32::MAX, false), [0, 1, 6].into());
+    assert_eq!(fail_each_call(&ORDERS, LOG, u32::MAX, false), [(1, ""), (6, IN_DATA), (6, NOWHERE)].into());
 }
 
 #[test]
 fn a_release_whose_delta_is_not_saved_is_refused() {
-    assert_eq!(fail_each_call(&ORDERS[..1], "shore/data/chunks", u32::MAX, true), [1].into());
+    assert_eq!(fail_each_call(&ORDERS[..1], "shore/data/chunks", u32::MAX, true), [(1, "")].into());
 }
 
 const SHARDS: usize = 4;
@@ -190,7 +208,10 @@ fn fail_any_call_and_restart(order: &Order, shard: usize) {
         let has_struck = fault.struck() > 0;
         drop(fault);
         harbour.start_with("shore", disk.driftnet());
-        assert!(code == 6 || took_effect(&harbour, order, version, &before) == (code == 0), "{case}");
+        assert!(
+            said.contains(NOWHERE) || took_effect(&harbour, order, version, &before) == (code != 1),
+            "{case}"
+        );
         if !has_struck {
             return assert!(version > 2 * CALLS_IN_A_SAVE);
         }
@@ -244,17 +265,65 @@ fn an_order_that_the_station_dies_on_is_not_called_refused() {
 }
 
 #[test]
-fn a_rollback_on_a_hung_disk_is_confirmed_by_the_second_place_and_keeps_its_name() {
+fn a_rollback_on_a_hung_disk_is_saved_by_the_second_place_and_keeps_its_name() {
     let disk = FaultyDisk::new();
     let mut harbour = harbour_on(&disk);
     prepare(&harbour, &ORDERS[1], 2);
     let before = harbour.status("shore");
     let fault = disk.fault(Calls::WRITE, LOG, Effect::Hang);
-    assert_eq!(give(&harbour, &ORDERS[1], 2).0, 0);
+    harbour.at_shore_only_in("second place", "rollback 2");
     assert!(fault.struck() > 0);
     harbour.stop("shore", Signal::KILL);
     harbour.start("shore");
     assert!(took_effect(&harbour, &ORDERS[1], 2, &before));
+}
+
+#[test]
+fn a_confirmed_rollback_outlives_the_data_folder_however_slow_the_second_place_is() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    let _slow = disk.fault(Calls::WRITE, "shore/second/records", Effect::Slow(Duration::from_secs(1)));
+    harbour.at_shore("rollout 2");
+    harbour.at_shore("rollout 2 pause");
+    assert_eq!(harbour.orders_in("shore/second/records"), 3);
+    harbour.at_shore("rollback 2");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore/data"))
+        .and_then(|()| fs::create_dir(harbour.path("shore/data")))
+        .unwrap();
+    harbour.start("shore");
+    assert_eq!(is_rolled_back(&harbour.status("shore"), 2), true);
+}
+
+#[test]
+fn an_order_that_one_place_saved_exits_6_and_a_repeat_exits_0_once_that_is_mended() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start_with("ada", disk.driftnet());
+    harbour.write_model(2);
+    let assert_6_and_then_0 = |station: &str, line: &str| {
+        let line = format!("{line} --config {station}/driftnet.toml");
+        let failing = disk.fault(Calls::CHANGE, &format!("{station}/second"), EIO);
+        (0..2).for_each(|_| _ = harbour.only_in("data folder", &line));
+        drop(failing);
+        harbour.ok(&line);
+    };
+    for version in ["2", "3"] {
+        assert_6_and_then_0("shore", &PUBLISH.replace('V', version));
+    }
+    harbour.wait_for("ada", "heard_release", 3);
+    assert_6_and_then_0("ada", "rollback 3 --key fleet/rollout.key");
+    assert_6_and_then_0("shore", "rollback 2");
+}
+
+#[test]
+fn a_shore_with_one_place_still_shows_a_new_token_and_fetches_logs() {
+    let disk = FaultyDisk::new();
+    let harbour = harbour_on(&disk);
+    let _failing = disk.fault(Calls::CHANGE, SECOND, EIO);
+    assert!(!harbour.at_shore_only_in("data folder", "token create ci --role view").trim().is_empty());
+    harbour.at_shore("logs ada");
 }
 
 #[test]
@@ -299,7 +368,7 @@ fn a_boat_whose_log_hangs_takes_a_rollback_and_goes_back_to_its_last_version() {
         harbour.wait_for("ada", "activated", version);
     }
     let fault = disk.fault(Calls::WRITE, "ada/data/records", Effect::Hang);
-    harbour.ok("rollback 3 --key fleet/rollout.key --config ada/driftnet.toml");
+    harbour.only_in("second place", "rollback 3 --key fleet/rollout.key --config ada/driftnet.toml");
     harbour.wait_until("`current` is version 2", || harbour.is_current("ada", 2));
     assert!(fault.struck() > 0);
 }

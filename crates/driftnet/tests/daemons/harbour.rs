@@ -168,6 +168,19 @@ impl Harbour {
         self.ok(&format!("{line} --config shore/driftnet.toml"))
     }
 
+    /// Runs a command that must take effect and exit with 6, since only this place has saved it. Returns stdout.
+    pub fn only_in(&self, place: &str, line: &str) -> String {
+        let output = self.run(line);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(6), "`{line}`: {said}");
+        assert!(said.contains(&format!("saved only in the {place}")), "`{line}`: {said}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn at_shore_only_in(&self, place: &str, line: &str) -> String {
+        self.only_in(place, &format!("{line} --config shore/driftnet.toml"))
+    }
+
     /// Returns stdout.
     pub fn ok(&self, line: &str) -> String {
         String::from_utf8(self.succeed(line).stdout).unwrap()

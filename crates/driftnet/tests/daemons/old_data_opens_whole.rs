@@ -159,7 +159,7 @@ fn shore_knows_its_second_place_and_so_does_not_pause_again() {
     // With the data folder dead, only a second place that shore has recognised can confirm an order.
     let dead = disk.fault(Calls::CHANGE, "shore/data", Effect::Fail(libc::EIO));
     harbour.start_with("shore", disk.driftnet());
-    harbour.at_shore("rollback 4");
+    harbour.at_shore_only_in("second place", "rollback 4");
     assert_eq!(harbour.read("shore/data/last-second"), old);
     drop(dead);
     harbour.wait_until("the note has the place's new ID", || {

@@ -16,7 +16,9 @@ const NO_ROOM: Effect = Effect::Fail(libc::ENOSPC);
 fn publish(harbour: &Harbour, version: u32) -> bool {
     harbour.write_model(version);
     let line = format!("publish model{version} --version {version} --key fleet/release.key");
-    let said = harbour.warnings(&format!("{line} --config shore/driftnet.toml"));
+    let output = harbour.run(&format!("{line} --config shore/driftnet.toml"));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(if said.contains("only in the") { 6 } else { 0 }), "{said}");
     assert_ne!(
         said.contains("here and in the second place"),
         said.contains("only in the data folder"),
@@ -55,9 +57,9 @@ fn a_copy_that_hangs_holds_up_no_order() {
     harbour.start_with("shore", disk.driftnet());
     let hang = disk.fault(Calls::WRITE, DELTAS, Effect::Hang);
     assert!(!publish(&harbour, 2) && hang.struck() > 0);
-    // Only the second place can confirm this.
+    // Only the second place can save this.
     let _failing = disk.fault(Calls::CHANGE, "shore/data/records", NO_ROOM);
-    harbour.at_shore("rollback 2");
+    harbour.at_shore_only_in("second place", "rollback 2");
 }
 
 #[test]
@@ -91,7 +93,7 @@ fn nor_does_one_that_was_cut_short_keep_the_place_full() {
     harbour.start_with("shore", disk.driftnet());
     let hang = disk.fault(Calls::WRITE, DELTAS, Effect::Hang);
     harbour.write_model(2);
-    harbour.at_shore("publish model2 --version 2 --key fleet/release.key");
+    harbour.at_shore_only_in("data folder", "publish model2 --version 2 --key fleet/release.key");
     assert!(hang.struck() > 0);
     harbour.stop("shore", Signal::KILL);
     drop(hang);

@@ -117,7 +117,8 @@ fn a_recall_that_comes_late_from_the_second_place_is_told() {
 
     let late = disk.fault(Calls::READ, "shore/second", Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
-    harbour.publish(3);
+    harbour.write_model(3);
+    harbour.at_shore_only_in("data folder", "publish model3 --version 3 --key fleet/release.key");
     let audit = harbour.status("shore")["fleet"]["audit"].clone();
     let is_new = |it: &&Value| it["version"] == 3 && it["action"]["published"].is_object();
     let new = audit.as_array().unwrap().iter().find(is_new).unwrap();
@@ -403,7 +404,7 @@ fn when_shores_disk_fails_or_hangs() {
         harbour.publish(2);
         harbour.wait_until("its second place is noted", || harbour.path("shore/data/last-second").exists());
         let fault = disk.fault(Calls::CHANGE, "shore/data/", effect);
-        harbour.at_shore("rollback 2");
+        harbour.at_shore_only_in("second place", "rollback 2");
         wait_woken(&harbour, "cannot_go_on ALERT: shore cannot save");
         drop(fault);
         harbour.wait_until("it is over", || !harbour.at_shore("status").contains("cannot save"));

@@ -182,7 +182,7 @@ fn assert_rolled_back_without_its_disk(mut shore: ShoreAlone, by: Author) {
     assert!(shore.is_rolled_back() && rollbacks == [AuditAction::RolledBack { by }]);
 }
 
-const UNSYNCED: &str = "in force, but synced nowhere";
+const UNSYNCED: &str = "it is synced nowhere";
 
 fn with_a_hung_disk() -> ShoreAlone {
     let mut shore = rolling_out(Plan::default());

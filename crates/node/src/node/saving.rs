@@ -1,4 +1,4 @@
-//! How each save ends: done and synced, refused for good, or in force and synced nowhere.
+//! How each save ends: synced in every place, refused for good, or in force though some place lacks it.
 
 use driftnet_base::Time;
 use driftnet_release::{Part, TrackName};
@@ -24,6 +24,10 @@ impl Node {
             if is_due {
                 save.effect = Effect::Accepted;
                 self.keep_together_in_second(save.records(), save.notes());
+                if save.ticket.is_some() {
+                    self.retry_second();
+                    save.release().into_iter().for_each(|release| self.spares.retry(release));
+                }
             }
             if save.effect == Effect::Accepted && (save.urgency != Urgency::Guarded || self.is_synced(&save))
             {
@@ -64,19 +68,26 @@ impl Node {
 
     /// `None` while it is too soon to say.
     fn outcome(&self, save: &Save) -> Option<Result<(), Unconfirmed>> {
-        let has_waited = save.has_waited_for_answer(self.link.now);
-        Some(match &save.write {
-            WriteState::Refused(error) => {
-                Err(Unconfirmed::Refused(format!("could not save it, so nothing was done: {error}")))
-            }
-            _ if !save.is_in_force() => return None,
-            _ if self.is_synced(save) => Ok(()),
-            WriteState::Failed(error) if has_waited || !self.is_saving_second() => {
-                Err(Unconfirmed::Unsynced(error.clone()))
-            }
-            _ if has_waited => Err(Unconfirmed::Unsynced(SILENT.into())),
-            _ => return None,
-        })
+        if let WriteState::Refused(error) = &save.write {
+            return Some(Err(Unconfirmed::Refused(format!(
+                "could not save it, so nothing was done: {error}"
+            ))));
+        }
+        let Effect::InForce { since } = save.effect else { return None };
+        let silence = (self.link.now - since >= timers::SYNC_TIMEOUT).then(|| Err(SILENT.into()));
+        let data = match &save.write {
+            WriteState::Synced => Ok(()),
+            WriteState::Failed(error) => Err(error.clone()),
+            _ => silence.clone()?,
+        };
+        if !self.second.exists {
+            return Some(Unconfirmed::unless_in_both(data.clone(), data));
+        }
+        let second = match (self.outcome_in_second(save).or(silence)?, save.release()) {
+            (Ok(()), Some(release)) => self.outcome_of_spare(release, since)?,
+            (records, _) => records,
+        };
+        Some(Unconfirmed::unless_in_both(data, second))
     }
 
     /// Call while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no

@@ -12,13 +12,14 @@ use driftnet_store::{Contents, Job, JobError, Kept, Remembered, SecondChange};
 use super::Node;
 use crate::{
     output::{Event, Notice},
+    saves::Save,
     timers,
 };
 
 #[derive(Default)]
 pub(super) struct SecondPlace {
     /// False if the driver gave this station no second place.
-    exists: bool,
+    pub exists: bool,
     /// Shore keeps every record here, so that no note tells of one that an old data folder lacks.
     keeps_all: bool,
     waiting: SecondChange,
@@ -108,9 +109,32 @@ impl Node {
         manifest.is_some_and(|it| self.is_synced_in_second(&Kept::Record(it.bytes.clone())))
     }
 
-    /// Whether a save is still to be answered, unless the place hangs.
-    pub(super) fn is_saving_second(&self) -> bool {
-        self.second.saving.is_some()
+    /// Whether the place has synced all that it is to keep of a save that is in force. `None` while it is too soon to say.
+    pub(super) fn outcome_in_second(&self, save: &Save) -> Option<Result<(), String>> {
+        let second = &self.second;
+        let records = save.records().chain(&save.known).filter_map(|record| second.entry_for(record));
+        let entries = records.chain(save.notes().cloned().map(Kept::Note));
+        let lacking: BTreeSet<_> = entries.filter(|entry| !second.synced.contains(entry)).collect();
+        let under_way = second.saving.iter().flat_map(|(entries, _)| entries);
+        match second
+            .waiting
+            .add
+            .iter()
+            .chain(under_way)
+            .chain(&second.unsynced)
+            .any(|it| lacking.contains(it))
+        {
+            true => second.error.clone().filter(|_| second.saving.is_none()).map(Err),
+            false => Some(Ok(())),
+        }
+    }
+
+    /// Tries a place that has failed again at once, so that an order is not answered with an old error.
+    pub(super) fn retry_second(&mut self) {
+        if self.second.error.is_some() {
+            self.second.check_at = self.link.now;
+            self.review_second();
+        }
     }
 
     /// Call when a record has entered the ledger. `lapsed` are those that it has put out.

@@ -12,7 +12,7 @@ use driftnet_release::{Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
 use super::Node;
-use crate::timers;
+use crate::{saves::SILENT, timers};
 
 /// Archived notes wait for their file's copy, but no more than this many.
 const MOST_ARCHIVED: usize = 2000;
@@ -52,6 +52,11 @@ impl Spares {
     pub fn state(&self, release: &Release) -> Option<Result<(), String>> {
         Some(self.checks.get(&release.id())?.error.clone().map_or(Ok(()), Err))
     }
+
+    /// Has a copy that failed tried again at once.
+    pub fn retry(&mut self, release: &Release) {
+        self.checks.retain(|id, check| *id != release.id() || check.error.is_none());
+    }
 }
 
 impl Node {
@@ -77,6 +82,25 @@ impl Node {
         self.second.takes_spares()
             && self.link.now - self.spares.started < timers::SPARE_RESTORE_TIMEOUT
             && (self.spares.audit_at.is_none() || self.spared().iter().any(is_unasked))
+    }
+
+    /// Whether the second place has its copy of a release that was published at `since`, if it is to have one. `None` while
+    /// it is too soon to say.
+    pub fn outcome_of_spare(&self, release: &Release, since: Time) -> Option<Result<(), String>> {
+        if !self.second.takes_spares() || !self.is_whole(release) || !self.spared().contains(&release) {
+            return Some(Ok(()));
+        }
+        let has_manifest = self.has_manifest_in_second(release) || self.second.has_synced_all();
+        let check = self.spares.checks.get(&release.id()).filter(|it| it.was_whole);
+        let megabytes = (release.layout(Part::Delta).len >> 20) as u32;
+        let timeout = timers::SPARE_TIMEOUT + timers::SPARE_TIME_PER_MEGABYTE * megabytes;
+        match (check, &self.second.error) {
+            (Some(check), _) if has_manifest => Some(check.error.clone().map_or(Ok(()), Err)),
+            (_, Some(error)) if !has_manifest => Some(Err(error.clone())),
+            _ => {
+                (self.link.now - since >= timeout.min(timers::DELTA_SAVE_TIMEOUT)).then(|| Err(SILENT.into()))
+            }
+        }
     }
 
     /// Track by track, newest first.
@@ -181,6 +205,9 @@ impl Node {
         );
         spares.is_busy = false;
         spares.at_work_on = None;
+        if self.saves.queue.iter().any(|save| save.ticket.is_some()) {
+            self.review_at = self.link.now;
+        }
         self.review_spares();
     }
 }

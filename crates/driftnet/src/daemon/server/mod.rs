@@ -14,7 +14,7 @@ use std::{
         mpsc::{self, Receiver, RecvTimeoutError},
     },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -36,13 +36,11 @@ use crate::{
     file_list,
     notify::{self, Route},
     panics,
-    replica::last_second::Note,
     sockets::{self, Sockets},
     timed,
 };
 
 const NO_TOKENS: &str = "only shore has tokens, and it needs a moment after its start";
-const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
 
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
@@ -59,8 +57,6 @@ pub enum VerifiedRequest {
     Hold(Duration),
     Doubt(Version),
     FileList(file_list::Lines),
-    /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
-    IsSaved,
 }
 
 pub struct VerifiedCall {
@@ -87,10 +83,10 @@ pub fn open(
     access: Access,
     leases: lease::LeaseWriter,
     dashboard: Option<String>,
-    note: Option<Note>,
+    is_shore: bool,
     post: &Post,
 ) -> io::Result<BoatLogs> {
-    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, note.is_some())?);
+    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, is_shore)?);
     let server = Arc::new(Server {
         leases: Mutex::new(leases),
         boat_logs: boat_logs.clone(),
@@ -98,7 +94,6 @@ pub fn open(
         about,
         access,
         dashboard,
-        note,
         routes: Route::all(config),
         post: post.clone(),
     });
@@ -117,8 +112,6 @@ struct Server {
     about: About,
     access: Access,
     dashboard: Option<String>,
-    /// Shore's note of which second place it uses.
-    note: Option<Note>,
     routes: Vec<Route>,
     post: Post,
 }
@@ -170,8 +163,8 @@ impl Server {
             Request::Status => ask(VerifiedRequest::Status),
             Request::Records => ask(VerifiedRequest::Records),
             Request::Outline => ask(VerifiedRequest::Outline),
-            Request::Order(order) => self.confirm(stream, ask(VerifiedRequest::Order(order, caller))?),
-            Request::Submit | Request::Amend => self.confirm(stream, self.submit(stream, &call)?),
+            Request::Order(order) => ask(VerifiedRequest::Order(order, caller)),
+            Request::Submit | Request::Amend => self.submit(stream, &call),
             Request::Delta(id) => self.download(stream, &call, |out| self.write_delta(stream, id, out)),
             Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
             Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
@@ -189,23 +182,6 @@ impl Server {
                 link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")
             }
         }
-    }
-
-    /// Shore's next start must find what it confirms, or else know that it lacks a place. So the second place alone confirms
-    /// nothing unless the data folder names it.
-    fn confirm(&self, stream: &UnixStream, reply: Reply) -> Result<Reply> {
-        let (Reply::Obeyed(_) | Reply::Done, Some(note), since) = (&reply, &self.note, Instant::now()) else {
-            return Ok(reply);
-        };
-        while let Reply::Unsynced(reason) = self.ask(stream, VerifiedRequest::IsSaved)?
-            && note.may_be_of_another()
-        {
-            if since.elapsed() >= timers::SECOND_PLACE_NOTE_TIMEOUT {
-                return Ok(Reply::Unsynced(format!("{UNNOTED}: {reason}")));
-            }
-            thread::sleep(timers::REPLY_POLL);
-        }
-        Ok(reply)
     }
 
     fn hold(&self, stream: &UnixStream, track: TrackName, length: Duration) -> Result<Reply> {

@@ -27,7 +27,8 @@ pub async fn create_token(
     MayAdminister(holder): MayAdminister,
     Input(new): Input<NewToken>,
 ) -> Result<(StatusCode, Json<Created>), HttpError> {
-    Ok((StatusCode::CREATED, Json(holder.ask(Lane::Order, |shore| new.create(shore)).await?)))
+    let create = |shore: &Client| new.create(shore).and_then(|(created, synced)| synced.map(|()| created));
+    Ok((StatusCode::CREATED, Json(holder.ask(Lane::Order, create).await?)))
 }
 
 /// Revoke a token. Any shore takes this. Role: admin.

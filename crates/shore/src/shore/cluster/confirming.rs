@@ -76,7 +76,10 @@ impl Shore {
         // A shore that still reaches a majority is not the one that is cut off, so the others are down.
         let is_the_only_one_up = read_at > Some(order.accompanied_at);
         if order.copied.0 >= release.layout(Part::Delta).chunks().into() || is_the_only_one_up {
-            return Some(Ok(()));
+            return Some(Unconfirmed::unless_in_both(
+                Ok(()),
+                self.node.outcome_of_spare(release, order.since)?,
+            ));
         }
         let has_failed =
             self.now - order.copied.1 >= COPY_STALL_TIMEOUT || self.now - order.since >= COPY_TIMEOUT;
