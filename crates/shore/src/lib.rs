@@ -34,7 +34,7 @@ mod view;
 pub use self::{
     delivery::{Delivery, Point, Timing, forecast},
     findings::{
-        Alert, Doubt, Evidence, Finding, Group, PastGroup, PastVerdict, Sample, Trouble, Verdict,
+        Alert, Doubt, Evidence, Finding, Group, PastGroup, PastVerdict, Sample, Trouble, Unproven, Verdict,
         WithoutFallback,
     },
     keys::{Credentials, Membership, SigningRequest},
@@ -44,7 +44,7 @@ pub use self::{
         Watch, rollback,
     },
     reports::Heard,
-    shore::{Shore, notes_of_restore},
+    shore::{Listed, Patience, Shore, notes_of_restore},
     station::Station,
-    view::{BoatLog, BoatView, Event, FleetView, HoldOrder, HoldView, ShoreView, TrialView},
+    view::{BoatLog, BoatView, Event, FleetView, HeldBack, HoldOrder, HoldView, ShoreView, TrialView},
 };

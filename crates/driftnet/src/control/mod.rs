@@ -13,8 +13,8 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use driftnet_node::{Ledgers, Radio, Retention, Status, Unconfirmed};
-use driftnet_release::{BoatId, ReleaseId, TrackName, Trust, Version};
-use driftnet_shore::{BoatLog, FleetView, Order, Role, Token};
+use driftnet_release::{BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, Version, role};
+use driftnet_shore::{BoatLog, FleetView, Order, Patience, Role, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::{client::Client, who::Who};
@@ -22,6 +22,7 @@ use crate::{
     api::{Pin, certificate::Authority},
     config::Config,
     file_list::Lines,
+    identity,
 };
 
 pub const NOT_SHARED: &str = "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
@@ -34,6 +35,9 @@ pub struct Call {
     pub track: TrackName,
     pub who: Who,
     pub request: Request,
+    /// How long a status waits for proof that it is current.
+    #[serde(default)]
+    pub patience: Patience,
 }
 
 /// Variants and fields are sent by name. [`wire`] says how to change them.
@@ -89,9 +93,9 @@ impl Request {
             ) => Some(Role::Release),
             // A boat's commands may print anything, so its log is more than a viewer should see.
             Self::BoatLogs(_) => Some(Role::Release),
-            Self::Order(Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens) => {
-                Some(Role::Admin)
-            }
+            Self::Order(
+                Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens | Order::Vouch,
+            ) => Some(Role::Admin),
             Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,
@@ -144,7 +148,7 @@ pub struct Silent;
 /// The station has answered that it will not do it, and why.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Refused(String);
+pub struct Refused(pub String);
 
 /// A command has had an effect, and then failed. This says how far it came.
 #[derive(Debug, thiserror::Error)]
@@ -203,6 +207,11 @@ pub struct About {
     pub no_route: Option<String>,
     /// At shore: the fingerprint of its certificate authority, which goes into each token.
     pub pin: Option<Pin>,
+    /// At shore: the rollout keys that it has read, and why it could not read another.
+    #[serde(default)]
+    pub rollout_keys: Vec<Public<role::Rollout>>,
+    #[serde(default)]
+    pub spoilt_key: Option<String>,
     /// See [`Station::is_fit_for_orders`](driftnet_shore::Station::is_fit_for_orders).
     pub is_fit_for_orders: bool,
 }
@@ -211,6 +220,8 @@ impl About {
     /// All but `is_fit_for_orders`, which only the protocol loop knows.
     pub fn of(config: &Config, is_shore: bool) -> Result<Self> {
         let retention = config.disk.retention(if is_shore { Retention::SHORE } else { Retention::BOAT });
+        let (keys, errors) =
+            if is_shore { identity::read_each_key(&config.identity)? } else { Default::default() };
         Ok(Self {
             radio: config.radio.nominal(),
             versions_kept: retention.versions,
@@ -218,6 +229,8 @@ impl About {
             deltas_in_demand: config.disk.retention(Retention::BOAT).deltas,
             no_route: config.notify.check().err().map(|error| error.to_string()),
             pin: is_shore.then(|| Authority::of_shore(&config.identity)).transpose()?.map(|it| it.pin()),
+            rollout_keys: keys.iter().map(|key| key.public()).collect(),
+            spoilt_key: errors.first().map(|error| format!("{error:#}")),
             is_fit_for_orders: false,
         })
     }

@@ -82,14 +82,14 @@ impl Track {
         true
     }
 
-    /// A chunk that came over the air has been checked and saved, or has failed.
+    /// A chunk that came from another station has been checked and saved, or has failed.
     pub fn handle_assembled(&mut self, now: Time, chunk: &ChunkRef, result: &Result<(), JobError>) {
         match result {
             Ok(()) => {
                 self.builder.handle_fetched(now, chunk);
                 self.search.handle_fetched();
             }
-            Err(JobError::Lacks(Lacks::Index)) => self.builder.handle_lost(&chunk.release),
+            Err(JobError::Lacks(Lacks::Index)) => self.builder.handle_lost(chunk),
             Err(_) => {}
         }
     }

@@ -42,6 +42,7 @@ impl Track {
     pub fn review_versions<'a>(&mut self, shared: &mut Shared<'_, 'a>, model_cost: u64) -> Demand<'a> {
         let Self { retention, installed, builder, search, activator, .. } = self;
         let (link, out, ledger, table) = (&mut *shared.link, &mut *shared.out, shared.ledger, &*shared.table);
+        installed.recall_displaced(ledger, table);
         self.retries.review(link.now, out, installed, activator);
         self.monitor.iter_mut().for_each(|monitor| monitor.steer(link.now, ledger, table, installed));
         let inputs = BuildInputs {
@@ -60,6 +61,7 @@ impl Track {
         let mut on_disk = ledger.in_demand(retention.deltas_on_disk());
         let goals = if link.id.is_shore() {
             on_disk.extend(needed_again(ledger, installed, retention));
+            installed.places_for_labels = ledger.current_for_labels().count();
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
         } else if self.only_relays {
             Goals::default()

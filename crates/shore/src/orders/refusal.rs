@@ -3,6 +3,8 @@
 use driftnet_node::LedgerError;
 use driftnet_release::{Hash, SelectionError, TrackName, VerifyError, Version};
 
+use crate::findings::Unproven;
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error(transparent)]
@@ -51,6 +53,11 @@ pub enum Refusal {
     LeftOut(String),
     #[error("no stage of version {version} includes {name}, so it has not tried it")]
     NotStaged { version: Version, name: String },
+    #[error(
+        "a stage of version {version} already includes {name}, and cannot be taken back; `driftnet hold` keeps a boat \
+         from switching, and a rollback takes the version off every boat"
+    )]
+    StagedAlready { version: Version, name: String },
     #[error("a hold from shore lasts 30 days at most; order a shorter one, and renew it")]
     LongHold,
     #[error(
@@ -94,6 +101,10 @@ pub enum Refusal {
          check its radio, and try again"
     )]
     NotRecovered,
+    #[error("{0}, so it may lack releases, rollbacks and orders; {remedy}", remedy = .0.remedy())]
+    Unproven(Unproven),
+    #[error("shore is not known to be behind, so there is nothing to vouch for")]
+    NothingToVouchFor,
     #[error(
         "shore's disk has not saved what came before, so nothing was signed; see to the disk, and try again"
     )]

@@ -6,13 +6,26 @@ use std::{fs, io::ErrorKind, path::Path};
 use anyhow::Result;
 use driftnet_node::Ledgers;
 use driftnet_release::{Part, Release};
+use driftnet_shore::Patience;
 use driftnet_store::{AUDIT, Contents, VolumeFile};
 
 use crate::{
-    commands::{carry::versions, list},
+    commands::{carry::versions, list, restored::doubt_of, timers},
     config::{self, Config},
+    control::Client,
     files,
 };
+
+/// Says if the other shores may have confirmed what this one lacks. Call before the copy is made.
+pub fn later_orders(config: &Config) -> Option<String> {
+    config.backhaul.as_ref().filter(|backhaul| !backhaul.etcd.is_empty())?;
+    let shore = Client::new(config).with_patience(Patience::Full).with_timeout(timers::CATCH_UP_TIMEOUT);
+    let why = match shore.status() {
+        Ok(station) => doubt_of(&station.fleet?)?.to_string(),
+        Err(_) => "this shore does not answer, and the others may have gone on".into(),
+    };
+    Some(format!("Warning: the backup may lack confirmed releases and orders, because {why}."))
+}
 
 /// Replaces each damaged file of the audit log by the second place's copy. Names those that have no sound copy.
 pub fn mend_audit_files(data: &Path, second: Option<&impl AsRef<Path>>) -> Result<Option<String>> {
@@ -38,7 +51,7 @@ pub fn mend_audit_files(data: &Path, second: Option<&impl AsRef<Path>>) -> Resul
     }))
 }
 
-/// Names each track's newest version and newest staged one, if the copy can build it from nothing that it holds.
+/// Names each track's newest version and those that boats are to run, if the copy can build them from nothing that it holds.
 pub fn models(contents: &Contents) -> Option<String> {
     let ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
     let mut lacking = Vec::new();
@@ -55,7 +68,9 @@ pub fn models(contents: &Contents) -> Option<String> {
                 std::iter::successors(Some(release), |it| ledger.base_of(it).filter(|_| has_delta(it)));
             bases.any(|it| it == Release::blank() || held.is_some_and(|held| held.built.contains(it)))
         };
-        let needed = ledger.on_trial().map(|(release, _)| release).into_iter().chain([ledger.newest_live()]);
+        let for_all = ledger.live().find(|it| ledger.is_staged_for_all(it)).map(|it| it.version);
+        let staged = ledger.staged().map(|(release, _)| release).filter(|it| Some(it.version) >= for_all);
+        let needed = Vec::from_iter(staged).into_iter().rev().chain([ledger.newest_live()]);
         lacking.extend(needed.filter(|release| !can_build(release)));
     }
     lacking.dedup();
