@@ -130,6 +130,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// Whether the bytes claim to be a rollback, or one of the root's records, which a rollback may need to verify.
+    pub fn may_carry_a_rollback(bytes: &[u8]) -> bool {
+        matches!(bytes, [kind::ROLLBACK | kind::TRACK_ROLLBACK | kind::AMENDMENT | kind::DECLARATION, ..])
+    }
+
     /// Whether it may forbid a release that was live before it came. After a rotation the same order makes a second
     /// rollback of one version. That forbids nothing more if the first `forbids_all` the releases with its number, which
     /// it does not if the number has since been used under later keys.

@@ -30,6 +30,8 @@ pub const SECOND_RECORDS: &str = "records";
 
 /// Zeros kept ahead of the last entry, so that some sixty rollbacks need no new space.
 const RESERVE: u64 = 32 << 10;
+/// The same at shore, where the audit entry of one recall can take many kilobytes. Half of it is for rollbacks alone.
+const SHORES_RESERVE: u64 = 256 << 10;
 /// After this many saves in a row could not read the records, the fault is taken for a bad sector.
 const MOST_FAILED_READS: u32 = 3;
 const PAGE: u64 = 4096;
@@ -117,6 +119,14 @@ struct State {
     spent: BTreeSet<Bytes>,
     synced: BTreeSet<Bytes>,
     failed_reads: u32,
+    /// Only shore has notes.
+    is_shores: bool,
+}
+
+impl State {
+    fn reserve(&self) -> u64 {
+        if self.is_shores { SHORES_RESERVE } else { RESERVE }
+    }
 }
 
 impl Second {
@@ -142,6 +152,7 @@ impl Second {
         let state = &mut *self.state.lock().expect("no job panics");
         // A hold's entry may be wanted again before its removal has succeeded.
         change.add.iter().filter(|it| it.is_of_a_hold()).for_each(|it| _ = state.spent.remove(&encode(it)));
+        state.is_shores |= change.add.iter().any(|it| matches!(it, Kept::Note(_)));
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
         check_format(&*self.disk)?;
@@ -192,25 +203,34 @@ impl Second {
 
     fn append(&self, state: &mut State, held: &BTreeSet<Bytes>, end: u64, len: u64) -> io::Result<()> {
         let (disk, path) = (&*self.disk, Path::new(SECOND_RECORDS));
-        let lacking: Vec<_> = state.wanted.difference(held).cloned().collect();
+        let mut lacking: Vec<_> = state.wanted.difference(held).cloned().collect();
         if lacking.is_empty() {
             return Ok(());
         }
-        let framed: Bytes = lacking.iter().flat_map(|entry| frame(entry)).collect();
-        disk.write(path, end, &framed)?;
+        let framed = |entries: &[Bytes]| entries.iter().flat_map(|entry| frame(entry)).collect::<Bytes>();
+        let (new_end, reserve) = (end + framed(&lacking).len() as u64, state.reserve());
+        let mut result = Ok(());
+        if len < new_end + reserve
+            && let Err(error) = disk.write(path, len, &zeros(new_end.max(len) + reserve - len))
+            && state.is_shores
+            && len < new_end + reserve / 2
+        {
+            let all = lacking.len();
+            lacking.retain(|entry| {
+                matches!(postcard::from_bytes(entry), Ok(Kept::Record(it)) if Record::may_carry_a_rollback(&it))
+            });
+            result = if lacking.len() == all { Ok(()) } else { Err(error) };
+        }
+        disk.write(path, end, &framed(&lacking))?;
         disk.sync(path)?;
         state.synced.extend(lacking);
-        let end = end + framed.len() as u64;
-        if len < end + RESERVE {
-            or_later(disk.write(path, len.max(end), &zeros(RESERVE)).and_then(|()| disk.sync(path)));
-        }
-        Ok(())
+        result
     }
 
     fn rewrite(&self, state: &mut State) -> io::Result<()> {
         let (disk, path) = (&*self.disk, Path::new(SECOND_RECORDS));
         let framed = state.wanted.iter().flat_map(|entry| frame(entry));
-        let bytes: Bytes = framed.chain(zeros(2 * RESERVE)).collect();
+        let bytes: Bytes = framed.chain(zeros(2 * state.reserve())).collect();
         tidy(disk, Path::new(""))?;
         self.drafts.with(disk, path, |draft| {
             disk.create(draft)?;

@@ -8,6 +8,7 @@ mod shore_alone;
 mod three_shores;
 
 mod a_few_boats_decide_nothing;
+mod a_full_second_place_takes_rollbacks;
 mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;

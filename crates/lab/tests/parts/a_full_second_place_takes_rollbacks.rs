@@ -1,0 +1,40 @@
+//! Shore's audit entries never take the room that its second place keeps for rollbacks.
+
+use std::sync::Arc;
+
+use driftnet_lab::sim::disk::MemoryDisk;
+use driftnet_release::{Direct, Rollback, TrackName, Version};
+use driftnet_store::{Done, Job, Kept, Remembered, SecondChange, Store};
+
+use crate::shore_alone::FLEET;
+
+#[test]
+fn even_after_entries_have_filled_it_and_shore_has_restarted() {
+    let [data, second] = [100_000_000, 700_000].map(|size| Arc::new(MemoryDisk::new(Arc::default(), size)));
+    Store::provision(&*data, &FLEET.trust, &FLEET.factory.model).unwrap();
+    let start = || {
+        Store::open_with(data.clone(), Arc::new(Direct), Some(second.clone()), Remembered::default())
+            .unwrap()
+            .0
+    };
+    let note = |number: u32| Kept::Note(format!("{number:20000}").into());
+    let save = |store: &Store, add| {
+        matches!(
+            store.run(Job::SaveSecond(SecondChange { add, ..Default::default() })),
+            Done::SaveSecond(_, Ok(()))
+        )
+    };
+    let mut store = start();
+    assert!(save(&store, vec![note(1000)]));
+    assert!(!(1001..1100).all(|number| save(&store, vec![note(number)])), "it is full");
+    for version in 2..250 {
+        if version == 100 {
+            store = start();
+        }
+        let rollback =
+            Rollback { track: TrackName::DEFAULT, version: Version(version), epoch: FLEET.trust.epoch() };
+        let record = Kept::Record(rollback.sign(&FLEET.rollout_key, &FLEET.trust).unwrap().bytes.clone());
+        assert!(!save(&store, vec![record.clone(), note(version)]), "its entry is not saved");
+        assert!(Remembered::read(&*second).unwrap().entries.contains(&record), "rollback {version} is lost");
+    }
+}
