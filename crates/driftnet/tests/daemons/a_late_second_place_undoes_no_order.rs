@@ -41,6 +41,14 @@ fn order_in_second_place_only(harbour: &mut Harbour, disk: &FaultyDisk, order: &
     harbour.stop("shore", Signal::KILL);
 }
 
+fn publish_only_in(harbour: &Harbour, place: &str, version: u32) {
+    harbour.write_model(version);
+    harbour.at_shore_only_in(
+        place,
+        &format!("publish model{version} --version {version} --key fleet/release.key"),
+    );
+}
+
 fn restart(harbour: &mut Harbour, disk: &FaultyDisk) {
     harbour.stop("shore", Signal::KILL);
     harbour.start_with("shore", disk.driftnet());
@@ -58,7 +66,7 @@ fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
     harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
     assert_eq!(audited(&harbour, "staged"), 0);
     assert!(late.struck() > 0);
-    harbour.at_shore("rollout 2 resume");
+    harbour.at_shore_only_in("data folder", "rollout 2 resume");
     harbour.wait_running("ada", 2);
 }
 
@@ -117,7 +125,7 @@ fn without_its_medium_again(disk: &FaultyDisk) -> Harbour {
     kill_once_its_log_has(&mut harbour, 4);
     harbour.start_with("shore", disk.driftnet());
     let _failing = disk.fault(Calls::CHANGE, LOG, EIO);
-    harbour.at_shore("rollout 4 pause");
+    harbour.at_shore_only_in("second place", "rollout 4 pause");
     harbour.stop("shore", Signal::KILL);
 
     exchange(&harbour, "card", "underneath");
@@ -263,7 +271,7 @@ fn a_new_order_outranks_the_older_ones_that_come_late() {
 
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
-    harbour.at_shore("rollout 2 pause");
+    harbour.at_shore_only_in("data folder", "rollout 2 pause");
     drop(late);
     harbour.wait_until("the older orders have come", || audited(&harbour, "resumed") == 3);
     assert_eq!(fleet(&harbour)["rollout"]["paused"], true);
@@ -301,7 +309,7 @@ fn a_delta_is_not_cleared_away_while_its_manifest_may_still_come() {
     let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
     harbour.start_with("shore", disk.driftnet());
     let failing = disk.fault(Calls::CHANGE | Calls::READ, LOG, EIO);
-    harbour.publish(2);
+    publish_only_in(&harbour, "second place", 2);
     harbour.stop("shore", Signal::KILL);
     drop(failing);
 
@@ -357,7 +365,7 @@ fn nor_does_a_new_volume_undo_a_pause_that_comes_late() {
 
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
-    (3..6).for_each(|version| harbour.publish(version));
+    (3..6).for_each(|version| publish_only_in(&harbour, "data folder", version));
     harbour.wait_until("a volume begins", || audited(&harbour, "heading") == 1);
     drop(late);
     harbour.wait_until("the pause has come", || audited(&harbour, "paused") > audited(&harbour, "resumed"));
@@ -386,14 +394,14 @@ fn nor_does_a_new_volume_undo_a_rollout_that_comes_late() {
     nearly_fill_a_volume(&mut harbour, &disk, 3);
     // A disk that fails would have the order refused.
     let failing = disk.fault(Calls::CHANGE, LOG, Effect::Hang);
-    harbour.at_shore("rollout 3 --stages 100");
+    harbour.at_shore_only_in("second place", "rollout 3 --stages 100");
     assert_eq!(fleet(&harbour)["rollout"]["version"], 3);
     harbour.stop("shore", Signal::KILL);
     drop(failing);
 
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
-    (4..7).for_each(|version| harbour.publish(version));
+    (4..7).for_each(|version| publish_only_in(&harbour, "data folder", version));
     harbour.wait_until("a volume begins", || audited(&harbour, "heading") == 1);
     drop(late);
     harbour.wait_until("the order has come", || audited(&harbour, "began") == 2);

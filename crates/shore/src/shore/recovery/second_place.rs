@@ -1,4 +1,4 @@
-//! An order is confirmed once either of shore's two places has synced it. So a second place that is slow, or is not the one
+//! An order takes effect even if only one of shore's two places has synced it. So a second place that is slow, or is not the one
 //! that shore last used, may hold orders that the data folder lacks.
 
 use std::{collections::BTreeSet, mem};
