@@ -7,7 +7,7 @@ use driftnet_release::{
     BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, Version, XorSet,
 };
 
-use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume, VolumeFile};
+use crate::{Kept, Mark, Past, SecondChange, SpareDelta, SpareModel, Spared, Volume, VolumeFile};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -106,6 +106,10 @@ pub enum Job {
     SaveSecond(SecondChange),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
     SpareDelta(SpareDelta),
+    /// Copies some blocks of a built version to shore's second place, unless they are sound there.
+    SpareModel(SpareModel),
+    /// Builds a version from that copy.
+    RestoreModel(Release),
     /// Makes this many of the audit log's newest files whole in both places.
     SpareAudit(u32),
 }
@@ -183,7 +187,9 @@ impl Job {
             Self::Encode(..) | Self::ReadChunk(_) | Self::ListVolumes | Self::ReadVolume(_) => Lane::Encodes,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(..) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
-            Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
+            Self::SpareDelta(_) | Self::SpareModel(_) | Self::RestoreModel(_) | Self::SpareAudit(_) => {
+                Lane::Spares
+            }
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
             Self::SaveStarts(..) | Self::SaveMeasurements(..) | Self::SaveHold(..) => Lane::Spares,
         }
@@ -242,6 +248,9 @@ pub enum Done {
     /// With what the place holds that was never added by this process, nor told of before. `None` if it could not be read.
     SaveSecond(Option<Vec<Kept>>, Result<(), JobError>),
     SpareDelta(Release, Spared, Result<(), JobError>),
+    /// With the block that comes next, unless the copy is whole.
+    SpareModel(Release, Result<Option<u16>, JobError>),
+    RestoreModel(Release, Result<(), JobError>),
     SpareAudit(Result<(), JobError>),
 }
 

@@ -26,6 +26,7 @@ mod scrub;
 mod second;
 mod shape;
 mod sources;
+mod spare_models;
 mod spares;
 mod stock;
 mod store;
@@ -48,5 +49,6 @@ pub use paths::{
 };
 pub use reading::Reading;
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
+pub use spare_models::SpareModel;
 pub use spares::{SECOND_DELTAS, SpareDelta, Spared};
 pub use store::{Store, StoreError};

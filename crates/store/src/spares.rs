@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use driftnet_release::{BitSet, Hash, Part, Release, Version};
+use driftnet_release::{BitSet, Hash, Part, Release, TrackName, Version};
 
 use crate::{
     AUDIT, Disk, JobError, SECOND_RECORDS, Store,
@@ -17,12 +17,14 @@ use crate::{
     durable::{Drafts, file_len, or_later, parent, tidy},
     packs::{ChunkFiles, Packs},
     paths::{name, version_in},
+    spare_models::SECOND_MODELS,
 };
 
 /// In the second place: a folder for each release.
 pub const SECOND_DELTAS: &str = "deltas";
 /// Left free, besides room for a second copy of the records.
 const HEADROOM: u64 = 1 << 20;
+const LARGEST_WRITE: u64 = 8 << 20;
 
 /// What [`Job::SpareDelta`](crate::Job::SpareDelta) is to bring into both places.
 #[derive(Clone, Debug)]
@@ -51,14 +53,7 @@ pub struct Spared {
 impl Store {
     pub(crate) fn spare_delta(&self, job: &SpareDelta, spared: &mut Spared) -> Result<(), JobError> {
         let (second, release) = (self.own_second()?, &job.release);
-        let is_spent = |folder: &&String| {
-            version_in(folder, release.track()).is_some_and(|version| version <= job.newest)
-                && job.kept.iter().all(|kept| name(kept) != **folder)
-        };
-        let folders = tidy(second, Path::new(SECOND_DELTAS))?;
-        for spent in folders.iter().filter(is_spent) {
-            or_later(second.remove(&Path::new(SECOND_DELTAS).join(spent)));
-        }
+        let folders = remove_all_but(second, SECOND_DELTAS, release.track(), &job.kept, job.newest)?;
         spared.was_absent = !folders.contains(&name(release));
         let folder = folder_of(release);
         let packs = Packs::among(&folder, &second.list(&folder).unwrap_or_default());
@@ -67,7 +62,15 @@ impl Store {
         let mut may_go = job.may_go.iter().filter(|other| folders.contains(&name(other)));
         loop {
             let Err(error) = self.copy_out(second, &spare, release, &unspared) else { return Ok(()) };
-            let is_full = matches!(&error, JobError::Disk(error) if error.kind() == ErrorKind::StorageFull);
+            let (is_full, models) = (is_full(&error), Path::new(SECOND_MODELS));
+            // Boats have most models, and none has a new delta.
+            if is_full
+                && release.version == job.newest
+                && second.kind(models).is_ok()
+                && second.remove(models).is_ok()
+            {
+                continue;
+            }
             let older = may_go.next().filter(|_| is_full);
             // An older copy may be all but whole, or be what a crash left of one that never fitted.
             if spared.was_absent || is_full && older.is_none() {
@@ -128,11 +131,13 @@ impl Store {
     }
 
     /// Whether the records would have room after `more` bytes.
-    fn check_room(&self, second: &dyn Disk, folder: &Path, more: usize) -> io::Result<()> {
-        let room = HEADROOM + file_len(second, Path::new(SECOND_RECORDS))?.unwrap_or(0);
+    pub(crate) fn check_room(&self, second: &dyn Disk, folder: &Path, more: u64) -> io::Result<()> {
+        let room = HEADROOM + more + file_len(second, Path::new(SECOND_RECORDS))?.unwrap_or(0);
         self.drafts.with(second, &folder.join("room"), |draft| {
             second.create(draft)?;
-            second.write(draft, 0, &vec![0; room as usize + more].into())?;
+            for at in (0..room).step_by(LARGEST_WRITE as usize) {
+                second.write(draft, at, &vec![0; LARGEST_WRITE.min(room - at) as usize].into())?;
+            }
             second.remove(draft)
         })
     }
@@ -155,9 +160,30 @@ impl Store {
         copy_volumes(second, &*self.disk, &self.drafts, 0, |_| Ok(()))
     }
 
-    fn own_second(&self) -> io::Result<&dyn Disk> {
+    pub(crate) fn own_second(&self) -> io::Result<&dyn Disk> {
         self.second.as_ref().expect("the store has one").disk_if_of(&self.charter)
     }
+}
+
+pub(crate) fn is_full(error: &JobError) -> bool {
+    matches!(error, JobError::Disk(error) if error.kind() == ErrorKind::StorageFull)
+}
+
+/// Removes the copies of the track's releases up to `newest`, but for those `kept`. Returns the names that it found.
+pub(crate) fn remove_all_but(
+    second: &dyn Disk,
+    folder: &str,
+    track: TrackName,
+    kept: &[Release],
+    newest: Version,
+) -> io::Result<Vec<String>> {
+    let is_spent = |copy: &&String| {
+        version_in(copy, track).is_some_and(|version| version <= newest)
+            && kept.iter().all(|kept| name(kept) != **copy)
+    };
+    let copies = tidy(second, Path::new(folder))?;
+    copies.iter().filter(is_spent).for_each(|spent| or_later(second.remove(&Path::new(folder).join(spent))));
+    Ok(copies)
 }
 
 fn folder_of(release: &Release) -> PathBuf {
@@ -170,14 +196,14 @@ fn copy_volumes(
     to: &dyn Disk,
     drafts: &Drafts,
     oldest: u32,
-    check_room: impl Fn(usize) -> io::Result<()>,
+    check_room: impl Fn(u64) -> io::Result<()>,
 ) -> io::Result<()> {
     let (folder, held) = (Path::new(AUDIT), volumes(to)?);
     for name in volumes(from)?.iter().filter(|name| !held.contains(name) && number(name) >= Some(oldest)) {
         if let Some(volume) = read_volume(from, name)? {
             to.create_folder(folder)?;
             to.sync(Path::new(""))?;
-            check_room(volume.text.len())?;
+            check_room(volume.text.len() as u64)?;
             drafts.save(to, &folder.join(name), &volume.text)?;
         }
     }

@@ -271,6 +271,8 @@ impl Store {
                 let result = self.spare_delta(&job, &mut spared);
                 Done::SpareDelta(job.release, spared, result)
             }
+            Job::SpareModel(job) => Done::SpareModel(job.release.clone(), self.spare_model(&job)),
+            Job::RestoreModel(release) => Done::RestoreModel(release.clone(), self.restore_model(&release)),
             Job::SpareAudit(kept) => Done::SpareAudit(self.spare_audit(kept).map_err(Into::into)),
             Job::SaveSecond(change) => {
                 let (second, mut found) = (self.second.as_ref().expect("the store has one"), None);

@@ -10,6 +10,7 @@ use crate::{
 };
 
 const DELTAS: &str = "shore/second/deltas";
+const MODELS: &str = "shore/second/models";
 const NO_ROOM: Effect = Effect::Fail(libc::ENOSPC);
 
 /// Returns whether it said that the second place has the release.
@@ -28,7 +29,14 @@ fn publish(harbour: &Harbour, version: u32) -> bool {
 }
 
 fn spared(harbour: &Harbour) -> Vec<u32> {
-    let names = fs::read_dir(harbour.path(DELTAS)).unwrap().map(|it| it.unwrap().file_name().into_string());
+    versions_in(harbour, DELTAS)
+}
+
+fn versions_in(harbour: &Harbour, folder: &str) -> Vec<u32> {
+    let names = fs::read_dir(harbour.path(folder))
+        .into_iter()
+        .flatten()
+        .map(|it| it.unwrap().file_name().into_string());
     let mut versions: Vec<_> =
         names.map(|it| it.unwrap().split('-').next().unwrap().parse().unwrap()).collect();
     versions.sort();
@@ -101,4 +109,81 @@ fn nor_does_one_that_was_cut_short_keep_the_place_full() {
     harbour.start_with("shore", disk.driftnet());
     harbour.wait_until("it gives up", || harbour.status("shore")["releases"][0]["spare_error"].is_string());
     assert_eq!(spared(&harbour), [0; 0], "O5: it has taken the records' room");
+}
+
+fn folder_of(harbour: &Harbour, parent: &str, version: u32) -> Option<std::path::PathBuf> {
+    let mut paths = fs::read_dir(harbour.path(parent)).ok()?.map(|it| it.unwrap().path());
+    paths.find(|it| {
+        it.is_dir() && it.file_name().unwrap().to_str().unwrap().starts_with(&format!("{version}-"))
+    })
+}
+
+fn wait_for_the_copy_of(harbour: &Harbour, version: u32) {
+    let is_whole = || folder_of(harbour, MODELS, version).is_some_and(|it| it.join("index").exists());
+    harbour.wait_until("the second place has the model", is_whole);
+}
+
+/// Shore is off. It has versions 2 to 4, and the delta of version 2 is in neither place.
+fn with_a_model_that_has_no_delta() -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", "[disk]\ndeltas = 2");
+    harbour.start("shore");
+    assert!((2..=4).all(|version| publish(&harbour, version)));
+    wait_for_the_copy_of(&harbour, 2);
+    harbour.wait_until("its delta is cleared away", || {
+        let mut chunks = fs::read_dir(harbour.path("shore/data/chunks")).unwrap();
+        !chunks.any(|it| {
+            it.unwrap().file_name().to_str().is_some_and(|it| it.starts_with("2-") && it.contains(".delta."))
+        })
+    });
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(folder_of(&harbour, DELTAS, 2).unwrap()).unwrap();
+    harbour
+}
+
+fn assert_shore_comes_to_have_them(mut harbour: Harbour) {
+    harbour.start("shore");
+    harbour.wait_until("every model is sound", || {
+        (2..=4).all(|version| {
+            let file = folder_of(&harbour, "shore/data/versions", version).map(|it| it.join("name"));
+            file.and_then(|it| fs::read_to_string(it).ok())
+                == Some(harbour.read(&format!("model{version}/name")))
+        })
+    });
+}
+
+#[test]
+fn a_model_that_has_no_delta_outlives_the_data_folder_and_so_do_those_after_it() {
+    let harbour = with_a_model_that_has_no_delta();
+    fs::remove_dir_all(harbour.path("shore/data")).unwrap();
+    fs::create_dir(harbour.path("shore/data")).unwrap();
+    assert_shore_comes_to_have_them(harbour);
+}
+
+#[test]
+fn it_is_also_repaired_with_no_parity() {
+    let harbour = with_a_model_that_has_no_delta();
+    let chunks = fs::read_dir(harbour.path("shore/data/chunks")).unwrap().map(|it| it.unwrap().path());
+    chunks.filter(|it| it.to_str().unwrap().ends_with("parity")).for_each(|it| fs::remove_file(it).unwrap());
+    fs::remove_file(folder_of(&harbour, "shore/data/versions", 2).unwrap().join("name")).unwrap();
+    assert_shore_comes_to_have_them(harbour);
+}
+
+#[test]
+fn a_models_copy_is_mended_and_gives_way_to_a_new_delta_and_goes_when_it_is_spent() {
+    let (mut harbour, disk) = (with_a_model_that_has_no_delta(), FaultyDisk::new());
+    let files = fs::read_dir(folder_of(&harbour, MODELS, 2).unwrap()).unwrap().map(|it| it.unwrap().path());
+    let sound: Vec<_> = files.map(|file| (fs::read(&file).unwrap(), file)).collect();
+    for (bytes, file) in &sound {
+        fs::remove_file(file).and_then(|()| fs::write(file, vec![7; bytes.len()])).unwrap();
+    }
+    harbour.start_with("shore", disk.driftnet());
+    harbour.wait_until("it is mended", || {
+        sound.iter().all(|(bytes, file)| fs::read(file).is_ok_and(|it| it == *bytes))
+    });
+    let full = disk.fault_at(1..=1, Calls::WRITE, "second/deltas/5-", NO_ROOM);
+    assert!(publish(&harbour, 5) && full.struck() > 0 && spared(&harbour).contains(&3));
+    assert!((6..=10).all(|version| publish(&harbour, version)));
+    harbour
+        .wait_until("only what shore keeps is left", || versions_in(&harbour, MODELS) == [3, 4, 5, 6, 7, 8]);
 }

@@ -164,7 +164,11 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
-        Job::SaveSecond(_) | Job::SpareDelta(_) | Job::SpareAudit(_) => {
+        Job::SaveSecond(_)
+        | Job::SpareDelta(_)
+        | Job::SpareModel(_)
+        | Job::RestoreModel(_)
+        | Job::SpareAudit(_) => {
             unreachable!("it is not on this disk")
         }
         Job::Offer(_)

@@ -78,9 +78,7 @@ fn a_staged_version_outlives_it_however_many_releases_follow() {
     assert_it_outlives_a_long_line(4, 70);
 }
 
-/// A known issue. See journal/bugs/Z37-a-version-that-only-shores-data-folder-had.md.
 #[test]
-#[should_panic(expected = "Z37")]
 fn even_if_no_boat_has_any_of_the_sixty_four_before_it() {
     assert_it_outlives_a_long_line(70, 70);
 }

@@ -11,6 +11,9 @@ use crate::{chunks::ChunkTable, ledger::Ledger, retention::Retention};
 /// length holds fewer.
 const MOST_OLDER: usize = 128;
 
+/// The further deltas in shore's second place, which lead on from its last copy of an anchor while the next is made.
+const OVERLAP: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Goals {
     /// The version to move forward to, once it is built.
@@ -76,7 +79,7 @@ impl Goals {
 /// The deltas whose copies stay in shore's second place while there is room, whatever limit is set: the recent ones,
 /// and as many on the way to each version that boats are to run. They may be all that is left of it. Newest first.
 pub(crate) fn in_reserve<'a>(ledger: &'a Ledger, retention: &Retention) -> Vec<&'a Release> {
-    let most = retention.deltas_on_disk().max(Retention::SHORE.shelved);
+    let most = retention.deltas_on_disk().max(Retention::SHORE.shelved) + OVERLAP;
     let mut reserve = ledger.in_demand(most);
     for goal in ledger.to_be_run() {
         let lineage = successors(Some(goal), |release| ledger.base_of(release));

@@ -7,6 +7,7 @@ mod leftovers;
 mod records;
 mod saving;
 mod second;
+mod spare_models;
 mod spares;
 mod status;
 mod summaries;
@@ -289,6 +290,8 @@ impl Node {
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
             }
+            Done::SpareModel(release, result) => return self.handle_model_spared(&release, result),
+            Done::RestoreModel(release, result) => return self.handle_model_restored(&release, result),
             Done::SpareAudit(result) => return self.handle_audit_spared(result),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::ListVolumes(names) => out.notice(Notice::VolumesListed(names)),

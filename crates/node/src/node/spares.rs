@@ -11,7 +11,7 @@ use driftnet_base::Time;
 use driftnet_release::{Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
-use super::Node;
+use super::{Node, spare_models::ModelChecks};
 use crate::{saves::SILENT, timers};
 
 /// Archived notes wait for their file's copy, but no more than this many.
@@ -20,7 +20,8 @@ const MOST_ARCHIVED: usize = 2000;
 #[derive(Default)]
 pub(super) struct Spares {
     started: Time,
-    is_busy: bool,
+    pub is_busy: bool,
+    pub models: ModelChecks,
     /// The delta that the job under way is about. It is not cleared away meanwhile, since that runs in another lane.
     pub at_work_on: Option<Release>,
     checks: BTreeMap<ReleaseId, SpareCheck>,
@@ -121,6 +122,8 @@ impl Node {
             self.spares.audit_at = self.spares.audit_at.map(|_| Time::NEVER);
             self.spares.covered = self.spares.archived.len();
             Job::SpareAudit(self.retention.audit_volumes.get())
+        } else if let Some(job) = self.next_model_to_restore() {
+            job
         } else if let Some(delta) = self.next_delta() {
             self.spares.checks.retain(|id, check| {
                 check.track != delta.release.track() || delta.kept.iter().any(|kept| kept.id() == *id)
@@ -128,6 +131,8 @@ impl Node {
             self.spares.was_lacking = delta.lacking.len();
             self.spares.at_work_on = Some(delta.release.clone());
             Job::SpareDelta(delta)
+        } else if let Some(job) = self.next_model_to_spare() {
+            job
         } else {
             return;
         };
@@ -181,6 +186,9 @@ impl Node {
         let last = spares.checks.remove(&release.id());
         if spared.was_absent && last.as_ref().is_some_and(|it| it.error.is_none()) {
             spares.checks.clear();
+        }
+        if spared.was_absent {
+            spares.models.doubt();
         }
         spared.gone.iter().for_each(|other| _ = spares.checks.remove(&other.id()));
         if !spared.restored.is_empty() {

@@ -7,6 +7,7 @@ use crate::{
     chunks::{ChunkTable, Want},
     install::{BuildInputs, Goals, Outlook, in_reserve, is_at_hand, needed_again, timers},
     ledger::Ledger,
+    output::Event,
 };
 
 /// What a track asks of the station's table of chunks.
@@ -142,6 +143,35 @@ impl Track {
         let mut releases = ledger.in_demand(self.retention.deltas_on_disk());
         releases.extend(needed_again(ledger, &self.installed, &self.retention));
         releases
+    }
+
+    /// The models that shore keeps without their deltas, and so copies to its second place. Boats have the factory's.
+    pub fn models_to_spare<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Release> {
+        let on_disk = ledger.in_demand(self.retention.deltas_on_disk());
+        let bases = on_disk.iter().filter_map(|release| ledger.base_of(release));
+        let kept = ledger.live().take(self.retention.versions).chain(ledger.to_be_run()).chain(bases);
+        kept.filter(|model| model.delta.is_some() && !model.is_factory() && !on_disk.contains(model))
+            .collect()
+    }
+
+    /// The models that shore lacks, and that the second place may have. An older one serves if the copy of its
+    /// successor was never finished.
+    pub fn models_to_restore<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Release> {
+        let mut models = self.models_to_spare(ledger);
+        models.retain(|model| !self.installed.has(model));
+        if !models.is_empty() {
+            let deltas = needed_again(ledger, &self.installed, &self.retention);
+            let bases = deltas.into_iter().filter_map(|release| ledger.base_of(release));
+            models.extend(bases.filter(|base| !base.is_factory() && !self.installed.has(base)));
+        }
+        models
+    }
+
+    /// Call for a version that has been built from shore's second place.
+    pub fn handle_restored(&mut self, shared: &mut Shared, release: &Release) {
+        self.installed.add(release, shared.link.now);
+        self.builder.look_again(shared.link.now);
+        shared.out.event(Event::Built { version: release.version });
     }
 
     /// The releases whose copies stay in shore's second place while there is room, newest first.

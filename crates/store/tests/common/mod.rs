@@ -88,6 +88,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::Mark(_, _, result) => result,
         Done::SaveDelta(_, result) | Done::Build(_, result) => result,
         Done::ListVolumes(result) => result.map(drop),
+        Done::SpareModel(_, result) => result.map(drop),
         Done::ReadVolume(_) => Ok(()),
         Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
         Done::Verify(_, result) | Done::VerifyFactory(_, result) | Done::Scrub(_, result) => result.map(drop),
@@ -96,6 +97,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::Unlink(_, result)
         | Done::RemoveVersion(_, result)
         | Done::SpareDelta(.., result)
+        | Done::RestoreModel(_, result)
         | Done::SpareAudit(result)
         | Done::KeepParity(_, result)
         | Done::RemoveDelta(_, result) => result,
