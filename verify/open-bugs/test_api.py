@@ -5,13 +5,12 @@ import random
 import threading
 import time
 
-from harness.api import API, PORT, client, new_token, relay, trust
-from harness.commands import publish, run, try_publish
+from harness.api import API, PORT, client, new_token, trust
+from harness.commands import publish, run
 from harness.fleets import fleet
-from harness.models import model, noise
+from harness.models import model
 from harness.outcome import demand
 from harness.setting import CONTROL
-from harness.status import versions
 
 
 def test_one_tokens_pollers_shut_out_anothers_rollback():

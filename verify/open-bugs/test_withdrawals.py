@@ -1,18 +1,11 @@
 """Withdrawing a key loses something that should outlast it, or leaves something that should go with it."""
 
-import json
-import shutil
-import time
-
-from harness.commands import must, office, publish, rotate, run, stage_for_all, try_publish
-from harness.daemons import kill, start, try_start
-from harness.detectors import SCORED_BY_MODEL, adjustable
-from harness.fleets import configure, fleet, make_stations
+from harness.commands import must, office, run, stage_for_all, try_publish
+from harness.fleets import fleet
 from harness.models import current, model
-from harness.network import out_of_range, shell
+from harness.network import shell
 from harness.outcome import demand, slow, until
 from harness.setting import CONTROL, FLEET, TOP
-from harness.status import is_rolled_back, reported, status, versions
 
 
 def export_records():

@@ -20,6 +20,14 @@ BOATS = ["auk", "brant", "cormorant"]
 UPGRADE_LIMIT_S = 1200
 
 
+class PackagedFleet(Fleet):
+    """Each boat starts as the package's unit starts it, by the launcher that lies beside its program."""
+
+    def command(self, station: str) -> list[str]:
+        daemon = super().command(station)
+        return daemon if station == "shore" else [f"{self.programs[station]}-launcher", *daemon]
+
+
 def wait_for_program(fleet: Fleet, version: int, *boats: str) -> None:
     def runs_it(boat: str) -> bool:
         asked = fleet.attempt(boat, "status --json --track driftnet")
@@ -38,7 +46,7 @@ def try_models(fleet: Fleet, good: int) -> None:
 
 
 def check(home: Path, released: Path, new: Path) -> None:
-    fleet = Fleet(home, released, ["shore", *BOATS], rate="50Mbps")
+    fleet = PackagedFleet(home, released, ["shore", *BOATS], rate="50Mbps")
     key = json.loads(fleet.run(".", "new-track driftnet --fleet fleet --json"))["key"]
     (home / key).rename(home / "program.key")
     fleet.start(*fleet.line)

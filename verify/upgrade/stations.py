@@ -104,9 +104,12 @@ class Fleet:
     def start(self, *stations: str) -> None:
         for station in stations:
             with (self.home / f"{station}.log").open("ab") as log:
-                command = [str(self.programs[station]), "shore" if station == "shore" else "boat"]
+                command = self.command(station)
                 self.daemons[station] = subprocess.Popen(command, cwd=self.home / station, stderr=log)
             wait_until(f"{station} starts", partial(self.answers, station))
+
+    def command(self, station: str) -> list[str]:
+        return [str(self.programs[station]), "shore" if station == "shore" else "boat"]
 
     def answers(self, station: str) -> bool:
         return self.attempt(station, "status").returncode == 0

@@ -107,8 +107,8 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
         health: Health {
             score,
             watched_s: u32::MAX,
-            last_ran: version,
-            bound_for: None,
+            // It travels in the place of `last_ran`.
+            bound_for: version,
             stepped_back: Some(SteppedBack { from: Version(u32::MAX), has_helped: true }),
             measurements: largest_measurements(),
             ..Health::default()
