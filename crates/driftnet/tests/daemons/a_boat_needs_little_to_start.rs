@@ -281,7 +281,7 @@ fn a_second_place_that_hangs_holds_nothing_up() {
     let fault = disk.fault(Calls::READ | Calls::STAT | Calls::WRITE, "auk/second", Effect::Hang);
     harbour.start_with("auk", disk.driftnet());
     wait_loaded(&harbour, "2");
-    harbour.ok(BY_HAND);
+    harbour.only_in("data folder", BY_HAND);
     wait_loaded(&harbour, "1");
     assert!(fault.struck() > 0);
 }

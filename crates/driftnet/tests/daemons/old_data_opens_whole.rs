@@ -368,7 +368,7 @@ fn a_second_place_of_a_later_format_is_done_without() {
     fs::write(harbour.path("brant/second/format-3"), "").unwrap();
     let before = snapshot(harbour.path("brant/second"));
     harbour.start("brant");
-    harbour.ok("import rollback-4.bundle --config brant/driftnet.toml");
+    harbour.only_in("data folder", "import rollback-4.bundle --config brant/driftnet.toml");
     harbour.ok("hold 1h --config brant/driftnet.toml");
     wait_loaded(&harbour, "brant", 2);
     assert!(harbour.status("brant")["second_place_error"].to_string().contains("a later Driftnet"));

@@ -10,7 +10,7 @@ use crate::shore_alone::FLEET;
 
 #[test]
 fn even_after_entries_have_filled_it_and_shore_has_restarted() {
-    let [data, second] = [100_000_000, 700_000].map(|size| Arc::new(MemoryDisk::new(Arc::default(), size)));
+    let [data, second] = [(); 2].map(|()| Arc::new(MemoryDisk::new(Arc::default(), 100_000_000)));
     Store::provision(&*data, &FLEET.trust, &FLEET.factory.model).unwrap();
     let start = || {
         Store::open_with(data.clone(), Arc::new(Direct), Some(second.clone()), Remembered::default())
@@ -26,6 +26,7 @@ fn even_after_entries_have_filled_it_and_shore_has_restarted() {
     };
     let mut store = start();
     assert!(save(&store, vec![note(1000)]));
+    second.set_full(true);
     assert!(!(1001..1100).all(|number| save(&store, vec![note(number)])), "it is full");
     for version in 2..250 {
         if version == 100 {
