@@ -35,6 +35,8 @@ pub struct Bench {
     pub node: Node,
     /// The command that the detector is running.
     pub call: Option<DetectorCall>,
+    /// Set whenever the node asks for `health` to be run.
+    pub wants_a_sample: bool,
     pub events: Vec<Event>,
     pub sent: Vec<bytes::Bytes>,
     /// Whom each frame so far was for, if not for everyone.
@@ -166,6 +168,7 @@ impl Bench {
         let mut bench = Self {
             node,
             call: None,
+            wants_a_sample: false,
             events: vec![],
             sent: vec![],
             addressed: vec![],
@@ -402,7 +405,8 @@ impl Bench {
                     self.sent.push(datagram.seal());
                     self.addressed.push(to);
                 }
-                Output::Sample(_) | Output::Submitted { .. } => {}
+                Output::Sample(_) => self.wants_a_sample = true,
+                Output::Submitted { .. } => {}
             }
         }
     }
