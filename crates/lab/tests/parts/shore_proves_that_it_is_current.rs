@@ -226,3 +226,20 @@ fn a_member_of_etcd_that_stays_silent_raises_an_alert() {
         assert_eq!(coast.view(FIRST).alerts.contains(&alert), alerts);
     }
 }
+
+#[test]
+fn a_pause_in_the_same_second_refuses_a_promotion_that_waits_behind_another() {
+    let mut shore = ShoreAlone::new();
+    shore.restart_with_an_outside_key();
+    shore.hear(1..=BOATS, |_| {});
+    assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
+    shore.wait(3);
+    shore.signer.mood = Mood::Hangs;
+    for order in [Order::Promote(NEW), Order::Promote(NEW), Order::Pause(NEW)] {
+        shore.node.order(shore.time(), order);
+        shore.carry_out();
+    }
+    shore.signer.mood = Mood::Signs;
+    shore.wait(10);
+    assert_eq!(shore.percent(), 3.0, "a stage followed the pause");
+}

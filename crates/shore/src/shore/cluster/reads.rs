@@ -49,6 +49,11 @@ impl Shore {
             + MAJORITY_TIMEOUT
     }
 
+    /// No other shore has confirmed anything before this time that this one has not read.
+    pub(crate) fn knows_all_until(&self) -> Option<Time> {
+        self.cluster.as_ref().map_or(Some(Time::NEVER), |it| it.log.current_as_of)
+    }
+
     pub(crate) fn unread_log(&self, asked_at: Time) -> Option<Unproven> {
         let cluster = self.cluster.as_ref()?;
         (!cluster.log.is_read_since(asked_at)).then(|| Unproven::CutOff { why: cluster.why_no_majority() })

@@ -27,8 +27,9 @@ pub(crate) struct Pending {
     pub order: Option<Order>,
     /// When the order came, or the signer last answered it.
     pub since: Time,
+    came_at: Time,
     came_unix_s: u64,
-    /// Whether shore has begun to decide on the order, and so knew all that was confirmed before it came.
+    /// Whether shore has begun to decide on the order.
     pub is_begun: bool,
     /// For a promotion: the percent of the stage that was next at that time.
     pub(super) promotes_to: Option<f64>,
@@ -68,6 +69,7 @@ impl Queue {
             track,
             order,
             since: now,
+            came_at: now,
             came_unix_s: unix_s,
             is_begun: false,
             promotes_to: None,
@@ -106,13 +108,13 @@ impl Queue {
         }
     }
 
-    /// Until an order is begun, shore may still read of a pause that was confirmed elsewhere before the order came. Only
-    /// the date tells that from a later one. A wrong clock can thus refuse an order, which can be given again.
-    pub fn handle_committed(&mut self, entry: &Entry) {
+    /// Before this entry, shore knew all that was confirmed until `knew_until`. For an order that came later, only the date
+    /// tells whether another shore's pause followed it. A wrong clock can thus refuse an order, which can be given again.
+    pub fn handle_committed(&mut self, entry: &Entry, knew_until: Option<Time>) {
         let is_overtaken = |it: &&mut Pending| {
             entry.action == AuditAction::Paused
                 && it.widens(entry.track, entry.version)
-                && (it.is_begun || entry.unix_s > it.came_unix_s)
+                && (Some(it.came_at) <= knew_until || entry.unix_s > it.came_unix_s)
         };
         self.0.iter_mut().filter(is_overtaken).for_each(|it| it.paused = Some(entry.version));
     }

@@ -71,7 +71,7 @@ impl Shore {
         self.state.follow(&self.log, &mut self.revision);
         let Some(entry) = committed else { return };
         self.recovery.handle_committed(&entry);
-        self.desk.queue.handle_committed(&entry);
+        self.desk.queue.handle_committed(&entry, self.knows_all_until());
         self.announce_if_revocation(&entry);
         let (track, has_stage) = (entry.track, entry.basis.stage.is_some());
         self.out.event_of(track, Event::Audit { entry: Box::new(entry) });
