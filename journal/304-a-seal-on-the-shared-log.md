@@ -25,6 +25,12 @@ Rollouts wait, with no entry, and go on by themselves. The alert is `shore`, for
 
 A throwaway script ran one upgraded shore beside two on 0.2.0, through releases at both kinds and a refill. The doubt began and ended as it should, and the audit logs stayed equal.
 
+## What it uncovered
+
+`a_rollout_outlives_the_disks_of_two_shores` then failed: the surviving shore ran for a minute, and never counted as merged. We suspected the count, but the history showed that its entries had never reached the others.
+The rig killed the last member before forcing it. In a trial with etcd alone, a member that was added afterwards lacked the last write in two runs of two, while the forced one had it. After a clean stop they agreed in both runs.
+So the shores had two logs, and the refusal was right. The rig's operator now stops that member as the manual's restart does, and the manual says to refill etcd if the member crashed. The scenario is unchanged.
+
 ## What is left
 
 - A shore on 0.2.0 heeds no seal.

@@ -207,7 +207,7 @@ impl Etcd {
             .filter(|(shore, _)| **shore != founder)
             .for_each(|(&shore, state)| self.erase(shore, state));
         let state = all.get_mut(&founder).expect("every shore has a member");
-        state.end();
+        state.stop_cleanly();
         state.is_stale = false;
         state.options = vec![
             format!("--initial-cluster={}", self.members[&founder].entry()),
@@ -267,6 +267,15 @@ impl EtcdMember {
 }
 
 impl MemberState {
+    /// A member that is killed has not noted that its last write was committed. Forcing then drops that write from the log
+    /// that new members get, and leaves it in the member's own keys, so the members disagree for good.
+    fn stop_cleanly(&mut self) {
+        if let Some(mut child) = self.process.take() {
+            let _ = kill(Pid::from_raw(child.id() as i32), Signal::SIGTERM);
+            let _ = child.wait();
+        }
+    }
+
     fn end(&mut self) {
         // These fail only if the process has ended already.
         self.process.take().into_iter().for_each(|mut child| _ = child.kill().and_then(|()| child.wait()));
