@@ -47,7 +47,9 @@ pub fn action(action: &AuditAction) -> String {
             "entries have come from a run of shore that this one knew nothing of, so any rollout is paused"
                 .into()
         }
-        AuditAction::CaughtUp => "shore counts as current, for the first time since the restore or loss".into(),
+        AuditAction::CaughtUp => {
+            "shore counts as current, for the first time since the restore or loss".into()
+        }
         AuditAction::CannotSign(why) => format!("the next stage cannot be signed: {why}"),
         AuditAction::WithoutFallback(boats) => format!(
             "boats with no fallback: {} stopped, and {} that may still run a forbidden model",
