@@ -1,4 +1,4 @@
-//! An order is confirmed once either of shore's two places has synced it. So a second place that is slow, or is not the one
+//! An order takes effect even if only one of shore's two places has synced it. So a second place that is slow, or is not the one
 //! that shore last used, may hold orders that the data folder lacks.
 
 use std::{collections::BTreeSet, mem};
@@ -76,7 +76,7 @@ impl Shore {
     pub(crate) fn knows_its_orders(&self) -> Result<bool, Refusal> {
         match self.recovery.unsure_of(self.track) {
             Some(since) if self.now - since >= SECOND_PLACE_TIMEOUT => Err(Refusal::SecondPlaceUnread),
-            since => Ok(since.is_none() && self.check_proof().is_ok()),
+            since => Ok(since.is_none() && self.check_proof().is_ok() && !self.second_shore.leads()),
         }
     }
 
