@@ -109,7 +109,7 @@ impl<'a> Standings<'a> {
         tosses.sort_by_key(|toss| std::cmp::Reverse(toss.controls.len()));
         let mut groups = BoatMap::<&Toss>::default();
         for toss in tosses {
-            toss.members().for_each(|member| _ = groups.insert(member, toss));
+            toss.members().for_each(|member| groups.insert(member, toss));
         }
         let staged = self.staged.iter().filter(|it| it.fall.is_some()).map(|it| it.boat);
         let others = self.others.iter().copied().filter(|boat| self.falls_of(boat).next().is_some());
