@@ -10,6 +10,8 @@
 six hours, and builds the model from it when `data/` lacks it. See [323](../323-models-in-the-second-place.md). A spare delta
 that `data/` has cleared away is still not checked, but no model that shore keeps depends on it once its copy is made.
 
+**A first attempt** passed on real daemons and failed in the simulator, whose disk makes no parent folders.
+
 **Tests.** `even_if_no_boat_has_any_of_the_sixty_four_before_it`, which was expected to fail. On real daemons,
 `a_model_that_has_no_delta_outlives_the_data_folder_and_so_do_those_after_it` and
 `a_models_copy_is_mended_and_gives_way_to_a_new_delta_and_goes_when_it_is_spent`. No test has a model of more than one job's 32 MB,

@@ -69,7 +69,7 @@ impl Store {
         first: u16,
     ) -> Result<(), JobError> {
         let folder = folder_of(release);
-        second.create_folder(&folder)?;
+        [parent(&folder), &folder].into_iter().try_for_each(|it| second.create_folder(it))?;
         let (packs, files) = (Packs::among(&folder, &tidy(second, &folder)?), self.files(release, index));
         let spare = blocks_in(second, &packs, release);
         let blocks = index.numbered().skip(first.into()).take(BLOCKS_IN_A_JOB.into());
