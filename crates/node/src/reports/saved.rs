@@ -39,17 +39,17 @@ impl Saved {
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        let (ran_before, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        (saved.logbook.ran_before, saved.crash_test) = (ran_before, postcard::from_bytes(rest).ok());
+        let (past, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (saved.logbook.past, saved.crash_test) = (past, postcard::from_bytes(rest).ok());
         (Hash::of(body) == Hash(*hash)).then_some(saved)
     }
 
     /// Version 0.2.0 ignores what follows the fields that it knows.
     fn encode(&self) -> Vec<u8> {
-        let body = match (&self.logbook.ran_before[..], &self.crash_test) {
-            ([], None) => postcard::to_stdvec(self),
-            (ran_before, None) => postcard::to_stdvec(&(self, ran_before)),
-            (ran_before, Some(crash_test)) => postcard::to_stdvec(&(self, ran_before, crash_test)),
+        let body = match (&self.logbook.past, &self.crash_test) {
+            (past, None) if *past == Default::default() => postcard::to_stdvec(self),
+            (past, None) => postcard::to_stdvec(&(self, past)),
+            (past, Some(crash_test)) => postcard::to_stdvec(&(self, past, crash_test)),
         };
         body.expect("a Vec always has room")
     }
