@@ -35,9 +35,10 @@ impl Bars {
 
     /// The bars that have fallen due since the last call.
     pub fn take_due(&mut self) -> Vec<Entry> {
-        let is_forbidden =
-            |_: &_, release: &mut Release| self.proofs.iter().any(|proof| proof.forbids(release));
-        self.unbarred.extract_if(.., is_forbidden).map(|(id, _)| bar(id)).collect()
+        let is_forbidden = |release: &&Release| self.proofs.iter().any(|proof| proof.forbids(release));
+        let due = Vec::from_iter(self.unbarred.values().filter(is_forbidden).map(Release::id));
+        due.iter().for_each(|id| _ = self.unbarred.remove(id));
+        due.into_iter().map(bar).collect()
     }
 }
 
