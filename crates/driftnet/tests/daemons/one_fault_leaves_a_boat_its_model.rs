@@ -96,11 +96,14 @@ fn a_full_btrfs_disk_takes_a_rollback() {
         "$0" boat 2> ../auk/log & trap 'kill -9 $! || true' EXIT
         until [ "$(cat runs)" = 2 ]; do sleep 0.2; done
         for size in 1M 4k 4k 4k; do dd if=/dev/zero of=fill bs=$size oflag=append conv=notrunc || sync fill; done
-        "$0" rollback 2 --config ../shore/driftnet.toml
+        "$0" publish ../model3 --version 3 --key ../fleet/release.key --config ../shore/driftnet.toml
+        "$0" rollback 3 --config ../shore/driftnet.toml
         until grep -q heard_rollback ../auk/log; do sleep 0.2; done
         sleep 5; kill -9 $!; wait; cp -a data ../saved"#;
     let mut harbour = on_version_2();
     switch_off(&mut harbour);
+    // To revert from version 2 would free its room.
+    harbour.write_model(3);
     let mut story = Command::new("unshare");
     story.args(["--mount", "timeout", "300", "sh", "-c", STORY, DRIFTNET]).current_dir(harbour.path(""));
     let output = story.output().unwrap();
