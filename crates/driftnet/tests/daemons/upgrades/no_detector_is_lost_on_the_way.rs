@@ -116,7 +116,13 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
 /// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.
 #[test]
 fn a_trial_does_not_put_off_the_reload_of_a_dead_detector() {
-    let harbour = Harbour::launched(&["auk"]);
+    let harbour = Harbour::upgradable(&["auk"]);
+    // Another process may soon have the dead detector's number.
+    harbour.configure(
+        "auk",
+        &DETECTOR.replace("kill -0 $(cat detector.pid)", "! flock --nonblock detector.lock true"),
+    );
+    let harbour = harbour.launch(&["auk"]);
     harbour.publish_script(2, "[ -e died ] || kill $(cat detector.pid); touch died");
     harbour.stage_on(PROGRAM, 2);
     harbour.wait_until("the detector dies", || harbour.path("auk/died").exists());
