@@ -246,14 +246,13 @@ impl Installed {
             let wanted = newer.filter(|release| !self.is_given_up(release) && !self.is_set_aside(release));
             wanted.filter(move |release| ledger.allows(release, boat))
         };
-        let must_return = self.held_on > floor && allowed().any(|release| self.lost_in_a_hold(release));
-        allowed().filter(move |release| !must_return || self.lost_in_a_hold(release))
+        let must_return = self.held_on > floor && allowed().any(|release| self.is_held_on(release));
+        allowed().filter(move |release| !must_return || self.is_held_on(release))
     }
 
-    /// Whether the boat is held on this version, and its data folder has forgotten running it. The hold then lets the
-    /// boat move to this version, and to no other.
-    pub fn lost_in_a_hold(&self, release: &Release) -> bool {
-        self.held_on == Some(release.version) && !self.has_loaded(release)
+    /// A hold lets a boat that has lost this version move to it, and to no other.
+    pub fn is_held_on(&self, release: &Release) -> bool {
+        self.held_on == Some(release.version)
     }
 
     /// The newest model that the boat may run and never has, since it built it only as a base or for a neighbour. It is

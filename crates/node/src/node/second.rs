@@ -134,10 +134,7 @@ impl Node {
     }
 
     fn keep_holds(&mut self) {
-        let mut wanted = Vec::new();
-        self.with_each_track(|track, shared| {
-            wanted.extend(track.holds_to_keep(shared.link.now, shared.link.id, shared.ledger))
-        });
+        let wanted = Vec::from_iter(self.tracks.iter().flat_map(|track| track.holds_to_keep(self.link.id)));
         let second = &mut self.second;
         if wanted != second.holds {
             let mut spent = mem::replace(&mut second.holds, wanted.clone());

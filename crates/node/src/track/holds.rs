@@ -8,21 +8,7 @@ use crate::ledger::Ledger;
 
 impl Track {
     /// The entries that the second place should have: shore's hold, and the version that any hold is keeping.
-    pub fn holds_to_keep(
-        &mut self,
-        now: Time,
-        boat: BoatId,
-        ledger: &Ledger,
-    ) -> impl Iterator<Item = Kept> + use<> {
-        // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
-        let is_forbidden =
-            |&version: &_| self.installed.all().any(|it| it.version == version && ledger.is_rolled_back(it));
-        self.installed.held_on = self.installed.held_on.filter(|version| !is_forbidden(version));
-        if let Some(running) = self.activator.running() {
-            let is_live = |&version: &_| ledger.release(version).is_none_or(|it| !ledger.is_rolled_back(it));
-            let held_on = self.installed.held_on.filter(is_live).max(Some(running.version));
-            self.installed.held_on = held_on.filter(|_| !self.activator.held_for(now).is_zero());
-        }
+    pub fn holds_to_keep(&self, boat: BoatId) -> impl Iterator<Item = Kept> + use<> {
         let hold = self.shore_hold.last_saved().map(|saved| Kept::Hold(self.name, saved, boat));
         hold.into_iter().chain(self.installed.held_on.map(|version| Kept::HeldOn(self.name, version, boat)))
     }

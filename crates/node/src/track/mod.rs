@@ -5,6 +5,7 @@
 
 mod corruption;
 mod health;
+mod held_version;
 mod holds;
 mod jobs;
 mod status;
@@ -175,6 +176,7 @@ impl Track {
     /// Gives the detector whichever command is due, and returns when to look again.
     pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
         self.follow_shores_hold(shared);
+        self.review_held_version(shared);
         let Shared { link, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
             self.activator.note_amendment(gossip.waking.amended_at(link.now));
@@ -199,22 +201,28 @@ impl Track {
         if !lease.is_zero() {
             self.activator.halt(out, &mut self.installed)?;
         }
-        self.resume_hold(now + lease);
+        if self.activator.set_crews_hold(now + lease) <= now && !lease.is_zero() {
+            self.begin_hold();
+        }
         Ok(())
     }
 
     fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, .. }: &mut Shared) {
         let Self { shore_hold, activator, installed, reporter: Some(reporter), .. } = self else { return };
+        let was_held = shore_hold.ends_at() > link.now;
         let list = router.flood.list_in_force(ledger.trust());
         if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
             reporter.prompts += 1;
         }
         shore_hold.review(link.now, out, |out| activator.halt(out, installed).is_ok());
         activator.set_shores_hold(shore_hold.ends_at());
+        if !was_held && shore_hold.ends_at() > link.now {
+            self.begin_hold();
+        }
     }
 
     pub fn resume_hold(&mut self, until: Time) {
-        self.activator.resume_hold(until);
+        self.activator.set_crews_hold(until);
     }
 
     /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.

@@ -57,12 +57,12 @@ fn a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past() {
     assert_eq!((boat.loads(), boat.says()), (vec![2, 1, 2], Some(2)));
 }
 
-/// The boat has stepped back from version 2, whose blocks have just come.
+/// The boat has stepped back from version 2, and been held on 1 for so long. The blocks of 2 have just come.
 fn repaired_by_air(hold: Duration) -> Aboard {
     let mut boat = Aboard::on(2);
-    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, hold).unwrap();
     boat.ruin(2);
     boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, hold).unwrap();
     boat.bench.hear_part(&boat.version(2), Part::Model);
     boat
 }

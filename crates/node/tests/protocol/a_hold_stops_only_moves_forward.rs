@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
-use driftnet_node::Hook;
-use driftnet_release::{TrackName, Version};
+use driftnet_node::{Answer, Hook};
+use driftnet_release::{Part, TrackName, Version};
 use driftnet_store::{CURRENT, Lane};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -69,4 +70,43 @@ fn but_not_once_a_swap_has_failed_and_the_detector_has_kept_its_version() {
     assert_eq!(bench.node.hold(bench.now, TrackName::DEFAULT, MINUTE), Ok(()));
     bench.pass(59);
     assert!(bench.runs(&FLEET.factory));
+}
+
+fn hold(boat: &mut Aboard, length: Duration) {
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, length).unwrap();
+    boat.pass(1, obeys);
+}
+
+#[test]
+fn a_boat_returns_to_the_version_that_it_is_held_on_and_goes_no_further() {
+    for is_renewed in [false, true] {
+        let mut boat = Aboard::on(2);
+        hold(&mut boat, 60 * MINUTE);
+        boat.ruin(2);
+        boat.pass_until(obeys, |boat| boat.says() == Some(1));
+        boat.versions[2] = publish(3, &FLEET.factory);
+        boat.deliver(3);
+        if is_renewed {
+            hold(&mut boat, 60 * MINUTE);
+        }
+        boat.pass(30, obeys);
+        boat.bench.hear_part(&boat.version(2), Part::Model);
+        boat.pass(120, obeys);
+        assert_eq!(boat.loads(), [1, 2]);
+        hold(&mut boat, Duration::ZERO);
+        boat.pass_until(obeys, |boat| boat.says() == Some(3));
+    }
+}
+
+#[test]
+fn a_hold_that_ends_while_the_boat_has_no_model_binds_it_to_no_version() {
+    let mut boat = Aboard::on(2);
+    let refuses_factory = |hook: Hook, version| Some(Answer::of(!hook.loads() || version != 1));
+    hold(&mut boat, 60 * MINUTE);
+    boat.ruin(2);
+    boat.pass_until(refuses_factory, |boat| boat.has.is_none());
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
+    boat.versions[2] = publish(3, &FLEET.factory);
+    boat.deliver(3);
+    boat.pass_until(refuses_factory, |boat| boat.has == Some(3));
 }

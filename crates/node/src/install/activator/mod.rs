@@ -173,8 +173,9 @@ impl Activator {
         Ok(())
     }
 
-    pub fn resume_hold(&mut self, until: Time) {
-        self.waits.held_until = until;
+    /// Returns when the crew's hold was to end before this.
+    pub fn set_crews_hold(&mut self, until: Time) -> Time {
+        std::mem::replace(&mut self.waits.held_until, until)
     }
 
     pub fn set_shores_hold(&mut self, until: Time) {
@@ -256,7 +257,7 @@ impl Activator {
             staged,
             is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
             is_held: !self.held_for(now).is_zero()
-                && !staged.is_some_and(|it| installed.lost_in_a_hold(it) || installed.is_displaced(it)),
+                && !staged.is_some_and(|it| installed.is_held_on(it) || installed.is_displaced(it)),
             passed_over: installed.passed_over(ledger, self.boat),
             owes_a_try: self.owes_a_try,
             is_stopped: self.stop().is_some(),

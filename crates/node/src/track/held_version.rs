@@ -1,0 +1,30 @@
+//! A hold keeps a track on the version that it ran when the hold began. A boat that loses that version, to corruption or
+//! with its data folder, returns to it. Only a rollback or a withdrawal gives the hold another version.
+
+use driftnet_release::Version;
+
+use super::{Shared, Track};
+
+impl Track {
+    /// Whoever begins a hold expects the version that runs, even if the other kind of hold would return to a newer one.
+    pub(super) fn begin_hold(&mut self) {
+        self.installed.held_on = self.activator.running().map(|it| it.version).or(self.installed.held_on);
+    }
+
+    /// Call before the activator chooses a version.
+    pub(super) fn review_held_version(&mut self, Shared { link, ledger, gossip, .. }: &Shared) {
+        let Self { installed, activator, .. } = self;
+        // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
+        let is_live = |&version: &Version| {
+            let known = installed.all().filter(|it| it.version == version);
+            !known.chain(ledger.release(version)).any(|it| ledger.is_rolled_back(it))
+        };
+        let held_on = installed.held_on.filter(is_live);
+        installed.held_on = if activator.held_for(link.now).is_zero() {
+            // At a start, the holds may still be on their way from the disks.
+            held_on.filter(|_| !activator.may_load() || gossip.waking.awaits_a_place)
+        } else {
+            held_on.max(activator.running().map(|it| it.version).filter(is_live))
+        };
+    }
+}
