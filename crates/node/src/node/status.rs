@@ -31,7 +31,7 @@ pub struct Status {
     pub loading: Option<bool>,
     /// Set from the end of the detector's `stop` until it confirms a version.
     pub stop: Option<Stop>,
-    /// False after a start, until records have been compared with the neighbours.
+    /// False after a start, until the station is sure enough of its records to load a model.
     pub awake: bool,
     /// Why the second place cannot be used, while it cannot.
     pub second_place_error: Option<String>,
@@ -110,7 +110,7 @@ impl Node {
             current: track.current(),
             loading: Some(track.is_loading()),
             stop: track.stop(),
-            awake: self.gossip.awake(),
+            awake: self.gossip.awake() && self.gossip.is_sure(&self.link, track.installed()),
             second_place_error: self.second.error.clone(),
             neighbours: self.link.neighbours.count() as u32,
             boats_in_range: self.link.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,

@@ -468,3 +468,16 @@ fn but_a_second_rollback_of_a_number_that_later_keys_have_used_again_raises_a_su
         );
     }
 }
+
+/// `driftnet guard` goes by this.
+#[test]
+fn its_status_says_that_it_is_listening_until_it_may_load() {
+    let (bench, second) = running_second();
+    let mut bench = bench.woken();
+    for _ in 2..20 {
+        assert!(!bench.node.status().awake, "one sister's word ended the wait");
+        bench.pass(1);
+    }
+    bench.pass(1);
+    assert!(bench.runs(&second) && bench.node.status().awake);
+}
