@@ -202,6 +202,11 @@ impl Monitor {
         self.logbook.look_around(link.now, |mate| self.mates_heard.get(mate).copied());
     }
 
+    /// Whether `health` is running only to see that the detector lives through a `check`.
+    pub fn is_probing(&self) -> bool {
+        self.sampler.is_probing()
+    }
+
     /// The `health` command has ended. `metrics` is empty if it failed, and `None` if it could not be run at all.
     /// `may_leave` says whether the boat is free to step back.
     pub fn handle_sample(

@@ -10,9 +10,10 @@ impl Track {
     pub fn handle_sample(&mut self, shared: &mut Shared, metrics: Option<&[(&str, f64)]>) {
         let Self { installed, activator, monitor: Some(monitor), .. } = self else { return };
         let Shared { link, ledger, .. } = shared;
-        // A sample that a change of version broke into says nothing about the detector.
-        if let Some(metrics) = metrics.filter(|_| !activator.is_changing()) {
-            self.retries.unscored = metrics.is_empty();
+        if let Some(metrics) = metrics {
+            if !activator.is_changing() && !monitor.is_probing() {
+                self.retries.unscored = metrics.is_empty();
+            }
             activator.handle_sample(link.now, !metrics.is_empty());
         }
         let has_way_back = activator.running().is_some_and(|running| installed.has_way_back(ledger, running));

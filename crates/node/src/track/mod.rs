@@ -155,9 +155,7 @@ impl Track {
     }
 
     pub fn note_no_score(&mut self, now: Time) {
-        if !self.activator.is_changing() {
-            self.activator.handle_sample(now, false);
-        }
+        self.activator.handle_sample(now, false);
     }
 
     pub fn is_unscored(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What a boat does when the same step keeps failing.
 
-use std::fs;
+use std::{fs, mem, time::Duration};
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook, RadioKind, wire::*};
@@ -157,4 +157,37 @@ fn a_detector_that_gives_no_score_is_loaded_again_ever_more_seldom() {
         }
         assert_eq!(loads, expected);
     }
+}
+
+/// A boat whose `check` of version 2 takes 280 s, for ten minutes from the start of that. `health` fails while a `check`
+/// runs. Returns each command that was begun, and what `status` said after the first minute.
+fn with_a_detector_that_dies_in_each_check() -> (Vec<(Hook, u32)>, Option<driftnet_release::Version>) {
+    let mut bench = Bench::new().restart_sampling(Duration::from_secs(10));
+    bench.pass(30);
+    bench.deliver(&publish(2, &FLEET.factory));
+    let (mut calls, mut checked_for, mut said) = (Vec::new(), 0, None);
+    for _ in 0..600 {
+        bench.work(&Lane::ALL);
+        let call = bench.call.as_ref().map(|call| (call.hook, call.version.0));
+        checked_for = if call == Some((Hook::Check, 2)) { checked_for + 1 } else { 0 };
+        calls.extend(call.filter(|_| checked_for <= 1));
+        if mem::take(&mut bench.wants_a_sample) {
+            let metrics = if checked_for == 0 { &[("score", 0.9)][..] } else { &[] };
+            bench.node.handle_sample(bench.now, TrackName::DEFAULT, metrics);
+        }
+        match checked_for {
+            0 | 280 if call.is_some() => bench.answer(true),
+            60 => _ = said.get_or_insert(bench.node.status().running),
+            _ => {}
+        }
+        bench.wait(1.0);
+    }
+    (calls, said.expect("there was a `check`"))
+}
+
+#[test]
+fn a_detector_that_dies_during_a_check_is_reloaded_but_that_ends_the_check_only_once() {
+    let (calls, said) = with_a_detector_that_dies_in_each_check();
+    assert_eq!(said, None);
+    assert_eq!(calls, [(Hook::Check, 2), (Hook::Activate, 1), (Hook::Check, 2), (Hook::Activate, 2)]);
 }

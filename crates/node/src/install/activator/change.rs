@@ -33,6 +33,8 @@ pub(super) struct Change {
     pub step_began: Time,
     /// The change waits for its swap however long that takes, since the detector can load only `current`.
     pub waits_for_swap: bool,
+    /// The detector has come into doubt since the change began.
+    pub delays_a_reload: bool,
     pub verified_at: Time,
     /// Whether its swap succeeded, once that has ended.
     pub swapped: Option<bool>,
@@ -47,6 +49,7 @@ impl Change {
             began: now,
             step_began: now,
             waits_for_swap: false,
+            delays_a_reload: false,
             verified_at: now,
             swapped: None,
         }
@@ -169,7 +172,7 @@ impl Activator {
         let is_in_the_way = if is_loading {
             self.ending.is_some() || self.is_out_of_time(now, ledger, installed)
         } else {
-            !self.may_move_forward(now, ledger, installed)
+            change.delays_a_reload || !self.may_move_forward(now, ledger, installed)
         };
         // A rotation of keys can void a stage.
         change.forward && (is_in_the_way || !ledger.allows(&change.release, self.boat))

@@ -12,6 +12,7 @@ mod choice;
 mod ending;
 mod hung_writes;
 mod relapses;
+mod reloads;
 mod silence;
 mod speeds;
 mod standby;
@@ -40,6 +41,7 @@ use self::{
 use super::{
     Installed, Stop,
     detector::Detector,
+    streak::Streak,
     timers::{BUILD_IS_FRESH, UNLINK_RETRY},
 };
 use crate::{ledger::Ledger, output::Outputs};
@@ -75,6 +77,8 @@ pub(crate) struct Activator {
     owed_at: Time,
     relapses: Relapses,
     silence: Silence,
+    /// How often a reload has come due during the `check` of one version.
+    silent_checks: Streak,
     startup: Startup,
     speeds: Speeds,
     waits: Waits,
@@ -127,22 +131,11 @@ impl Activator {
             owed_at: now,
             relapses: Relapses::default(),
             silence: Silence::default(),
+            silent_checks: Streak::default(),
             startup: Startup::new(now),
             speeds: Speeds::default(),
             waits: Waits::default(),
         }
-    }
-
-    /// Call this for each sample of health that no change of version interrupted.
-    pub fn handle_sample(&mut self, now: Time, is_scored: bool) {
-        if self.silence.note_sample(now, is_scored) {
-            self.detector.doubt();
-        }
-    }
-
-    /// Has the model loaded again.
-    pub fn doubt(&mut self) {
-        self.detector.doubt();
     }
 
     /// The scrub has found that `current` does not lead to this version. Unless this boat has moved it, or failed to,
