@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
+use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
 
 use super::timers;
 use crate::{config, control::Traffic};
@@ -30,6 +30,8 @@ pub struct Udp {
     /// The ends of the last datagrams sent, oldest first. A frame ends in its tag.
     sent: VecDeque<[u8; 16]>,
     failed: Option<Instant>,
+    /// When a datagram last came, or the multicast group was last joined.
+    quiet_since: Instant,
 }
 
 impl Udp {
@@ -57,6 +59,7 @@ impl Udp {
             everyone: radio.everyone(),
             sent: VecDeque::new(),
             failed: None,
+            quiet_since: Instant::now(),
         }
     }
 
@@ -72,6 +75,7 @@ impl Udp {
     pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
         match self.socket.as_ref()?.recv_from(buffer) {
             Ok((len, from)) => {
+                self.quiet_since = Instant::now();
                 self.traffic.received += 1;
                 self.traffic.received_bytes += len as u64;
                 return Some((&buffer[..len], from));
@@ -98,6 +102,12 @@ impl Udp {
             self.traffic.errors += 1;
             return;
         };
+        // A radio that returns under its old index has forgotten its groups, and no error tells of that.
+        if let Some(group) = group(&self.radio).filter(|_| self.quiet_since.elapsed() >= timers::RADIO_RETRY)
+        {
+            self.quiet_since = Instant::now();
+            self.traffic.errors += u64::from(join(&SockRef::from(socket), group).is_err());
+        }
         let addresses = to.as_ref().map_or(&self.everyone[..], std::slice::from_ref);
         let mut failure = None;
         for address in addresses {
@@ -153,7 +163,7 @@ pub fn bind(radio: &config::Radio, address: SocketAddrV4) -> Result<UdpSocket> {
     socket
         .bind(&address.into())
         .with_context(|| format!("cannot listen on {address}; stop what uses that port, or change `bind`"))?;
-    if let Some(group) = radio.broadcast().map(|address| *address.ip()).filter(Ipv4Addr::is_multicast) {
+    if let Some(group) = group(radio) {
         join(&socket, group).with_context(|| format!("cannot join {group}; set `interface`"))?;
     }
     Ok(socket.into())
@@ -184,11 +194,17 @@ fn reaches_many(to: SocketAddrV4) -> bool {
         || connect().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
 }
 
+fn group(radio: &config::Radio) -> Option<Ipv4Addr> {
+    radio.broadcast().map(|address| *address.ip()).filter(Ipv4Addr::is_multicast)
+}
+
 fn join(socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
-    let interface = socket.device_index_v4()?.map_or(0, u32::from);
+    let interface = InterfaceIndexOrAddress::Index(socket.device_index_v4()?.map_or(0, u32::from));
     socket.set_multicast_ttl_v4(1)?;
     socket.set_multicast_loop_v4(false)?;
-    socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface))
+    // A socket that believes itself a member cannot join. For any other, this fails.
+    let _ = socket.leave_multicast_v4_n(&group, &interface);
+    socket.join_multicast_v4_n(&group, &interface)
 }
 
 #[cfg(test)]

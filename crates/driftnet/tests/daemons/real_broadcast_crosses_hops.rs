@@ -84,8 +84,12 @@ impl Air {
         if port != "near" {
             self.bridge.ip(&format!("link set {port} type bridge_slave isolated on"));
         }
-        namespace.ip(&format!("address add 192.0.2.{}/24 dev radio", host + 1));
-        namespace.ip("link set radio up");
+        self.bring_up(host);
+    }
+
+    fn bring_up(&self, host: usize) {
+        self.hosts[host].ip(&format!("address add 192.0.2.{}/24 dev radio", host + 1));
+        self.hosts[host].ip("link set radio up");
     }
 }
 
@@ -133,5 +137,22 @@ fn a_boat_outlasts_its_radio_being_unplugged() {
     harbour.at_shore("rollback 2");
     harbour.wait_until("the far boat notices", || harbour.read("far/log").contains("is its interface up?"));
     air.plug_in(2);
+    harbour.wait_running("far", 1);
+}
+
+/// An interface keeps its index as it leaves a namespace and returns, but the kernel forgets its groups.
+#[test]
+fn and_joins_its_group_again_if_the_radio_returns_under_its_old_index() {
+    let Some((harbour, air)) = release_over("kind = 'channel'\nbroadcast = '239.255.74.74:7474'") else {
+        return;
+    };
+    let mut unshare = air.bridge.command("unshare");
+    unshare.arg("--net");
+    let spare = Namespace::new(&harbour, unshare);
+    air.hosts[2].ip(&format!("link set radio netns {}", spare.0.id()));
+    harbour.wait_until("the far boat notices", || harbour.read("far/log").contains("is its interface up?"));
+    spare.ip(&format!("link set radio netns {}", air.hosts[2].0.id()));
+    air.bring_up(2);
+    harbour.at_shore("rollback 2");
     harbour.wait_running("far", 1);
 }
