@@ -1,4 +1,4 @@
-//! Judges each run against its deadline, and sums up each variant.
+//! Judges each run against the promised 15 minutes, and sums up each variant.
 //!
 //! No run is ever left out. One that has no time of its own counts as having taken until its limit, so the figures
 //! that include it are too low, and are marked `>`.
@@ -11,20 +11,22 @@ use serde::{Deserialize, Serialize, de::IgnoredAny};
 use super::{Purpose, variant::Entry};
 use crate::{scenario::RadioSettings, units::seconds};
 
-/// The promise. No deadline is earlier.
+/// The promise, in seconds.
 const PROMISED: f64 = 900.0;
-/// Deadlines, in yardsticks.
+/// How many yardsticks a run may take, and be near what its fleet allows.
 const ON_THE_DEFAULT_RADIO: f64 = 1.12;
 const ON_ANY_RADIO: f64 = 1.2;
-/// Where the yardstick is over this, the default radio's deadline is only an aim, and that of any radio is required.
+/// Where the yardstick is over this, the default radio is allowed as much as any.
 const HARD_FLEET: f64 = 800.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Verdict {
+    /// The run kept the promise.
     Met,
-    /// The run missed a deadline that was only an aim, and did what is required.
-    Near,
+    /// The run missed the promise, on a fleet whose yardstick leaves little room or none.
+    Late,
+    /// The run missed the promise, and was far from its yardstick too.
     Missed,
     /// Some boat never got the release.
     Unfinished,
@@ -35,19 +37,15 @@ pub enum Verdict {
 impl Verdict {
     pub fn of(time: f64, yardstick: Option<f64>, is_default_radio: bool) -> Self {
         let is_hard = yardstick.is_some_and(|yardstick| yardstick > HARD_FLEET);
-        if time <= deadline(yardstick, is_default_radio) {
+        let allowed = if is_default_radio && !is_hard { ON_THE_DEFAULT_RADIO } else { ON_ANY_RADIO };
+        if time <= PROMISED {
             Self::Met
-        } else if is_hard && time <= deadline(yardstick, false) {
-            Self::Near
+        } else if yardstick.is_some_and(|yardstick| time <= allowed * yardstick) {
+            Self::Late
         } else {
             Self::Missed
         }
     }
-}
-
-fn deadline(yardstick: Option<f64>, is_default_radio: bool) -> f64 {
-    let allowed = if is_default_radio { ON_THE_DEFAULT_RADIO } else { ON_ANY_RADIO };
-    yardstick.map_or(PROMISED, |yardstick| PROMISED.max(allowed * yardstick))
 }
 
 /// The parts of a report that a race reads. They are all in the contract, so every build has them.
@@ -82,7 +80,6 @@ pub struct Run {
     pub yardstick_s: Option<f64>,
     /// The time, or else the limit, in yardsticks.
     pub ratio: Option<f64>,
-    pub deadline_s: f64,
     pub verdict: Verdict,
     pub busiest_link: Option<f64>,
     /// Why it is unfinished, or failed.
@@ -124,7 +121,6 @@ impl Run {
             limit_s,
             yardstick_s,
             ratio: yardstick_s.map(|yardstick| last_s.unwrap_or(limit_s) / yardstick),
-            deadline_s: deadline(yardstick_s, is_default_radio),
             verdict,
             busiest_link: report.ok().map(|report| report.air.busiest_link),
             trouble,
@@ -140,7 +136,7 @@ impl Run {
         format!("{}:{} {} seed {}", self.fleet, self.boats, self.radio, self.seed)
     }
 
-    pub(super) fn cells(&self) -> [String; 9] {
+    pub(super) fn cells(&self) -> [String; 8] {
         let is_more = self.last_s.is_none();
         [
             self.course(),
@@ -148,7 +144,6 @@ impl Run {
             figure(Some(self.time()), 0, is_more),
             figure(self.yardstick_s, 0, false),
             figure(self.ratio, 2, is_more),
-            figure(Some(self.deadline_s), 0, false),
             figure(self.busiest_link, 2, false),
             format!("{:?}", self.verdict).to_lowercase(),
             self.trouble.as_ref().map_or(String::new(), |trouble| {
@@ -246,13 +241,12 @@ impl Results {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let heads =
-            ["course", "variant", "seconds", "yardstick", "ratio", "deadline", "busiest link", "verdict", ""];
+        let heads = ["course", "variant", "seconds", "yardstick", "ratio", "busiest link", "verdict", ""];
         table(f, heads, self.runs.iter().map(Run::cells))?;
         writeln!(f)?;
         let heads = [
             "variant",
-            "met",
+            "met 900 s",
             "unfinished",
             "failed",
             "mean s",

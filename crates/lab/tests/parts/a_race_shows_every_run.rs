@@ -121,17 +121,18 @@ fn a_mistake_stops_the_race_before_anything_runs() {
 }
 
 #[test]
-fn the_deadline_follows_the_yardstick_and_the_radio() {
+fn no_run_over_fifteen_minutes_is_called_met() {
     for (time, yardstick, is_default_radio, verdict) in [
         (900.0, Some(600.0), true, Verdict::Met),
         (901.0, Some(600.0), false, Verdict::Missed),
         (901.0, None, false, Verdict::Missed),
         (901.0, Some(790.0), true, Verdict::Missed),
-        (947.0, Some(790.0), false, Verdict::Met),
-        (1119.0, Some(1000.0), true, Verdict::Met),
-        (1121.0, Some(1000.0), true, Verdict::Near),
+        (912.0, Some(820.0), true, Verdict::Late),
+        (947.0, Some(790.0), false, Verdict::Late),
+        (1119.0, Some(1000.0), true, Verdict::Late),
+        (1121.0, Some(1000.0), true, Verdict::Late),
         (1201.0, Some(1000.0), true, Verdict::Missed),
-        (1199.0, Some(1000.0), false, Verdict::Met),
+        (1199.0, Some(1000.0), false, Verdict::Late),
         (1201.0, Some(1000.0), false, Verdict::Missed),
     ] {
         assert_eq!(Verdict::of(time, yardstick, is_default_radio), verdict, "{time} s against {yardstick:?}");
