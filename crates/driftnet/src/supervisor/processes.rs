@@ -10,8 +10,8 @@ use std::{
 use rustix::{
     io::Errno,
     process::{
-        Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, test_kill_process,
-        waitid,
+        Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open,
+        pidfd_send_signal, setrlimit, test_kill_process, waitid,
     },
 };
 
@@ -117,10 +117,27 @@ fn kill_all(find: impl Fn() -> Vec<i32>) -> bool {
         }
         // A process that is younger than the search may be a stranger, which has taken over the number of one that was
         // found. The next search tells.
-        for pid in new.into_iter().filter(|&pid| started_at(pid) <= Some(began)).filter_map(Pid::from_raw) {
-            killed.insert(pid.as_raw_pid());
-            allowed &= kill_process(pid, Signal::KILL) != Err(Errno::PERM);
+        for pid in new {
+            match kill_if(pid, || started_at(pid) <= Some(began)) {
+                Ok(false) => continue,
+                result => allowed &= result != Err(Errno::PERM),
+            }
+            killed.insert(pid);
         }
+    }
+}
+
+/// Kills the process if it `is_meant`, and returns whether it was. A pidfd is taken before that is asked, so the signal
+/// cannot reach a stranger that gets the number afterwards.
+fn kill_if(pid: i32, is_meant: impl FnOnce() -> bool) -> Result<bool, Errno> {
+    let pid = Pid::from_raw(pid).ok_or(Errno::SRCH)?;
+    match pidfd_open(pid, PidfdFlags::empty()) {
+        // The number is free, or has passed to a thread.
+        Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => Err(Errno::SRCH),
+        _ if !is_meant() => Ok(false),
+        Ok(process) => pidfd_send_signal(process, Signal::KILL).map(|()| true),
+        // An emulator or a sandbox may lack the call, and a detector must not live on for that.
+        Err(_) => kill_process(pid, Signal::KILL).map(|()| true),
     }
 }
 
@@ -167,4 +184,42 @@ fn tag(pid: i32) -> Option<String> {
     let environment = fs::read(format!("/proc/{pid}/environ")).ok()?;
     let value = |variable: &str| Some(variable.strip_prefix(TAG)?.strip_prefix('=')?.to_owned());
     String::from_utf8_lossy(&environment).split('\0').find_map(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, os::unix::process::ExitStatusExt, process::Command, thread};
+
+    use super::*;
+
+    const IN_A_NAMESPACE: &str = "DRIFTNET_TEST_IN_A_NAMESPACE";
+
+    /// The test runs again in a namespace of its own, where it can choose the next process's number.
+    #[test]
+    fn a_stranger_that_takes_over_a_number_is_not_killed() {
+        if env::var_os(IN_A_NAMESPACE).is_none() {
+            let passes = |words: &[&str]| {
+                let mut unshare = Command::new("unshare");
+                unshare.args(["--pid", "--fork", "--mount-proc"]).args(words).env(IN_A_NAMESPACE, "1");
+                unshare.status().is_ok_and(|status| status.success())
+            };
+            if !passes(&["sh", "-c", "echo 9 > /proc/sys/kernel/ns_last_pid"]) {
+                return eprintln!("skipped: process numbers cannot be chosen here");
+            }
+            let (program, test) = (env::current_exe().unwrap(), thread::current());
+            return assert!(passes(&[program.to_str().unwrap(), "--exact", test.name().unwrap()]));
+        }
+        let sleeper = || Command::new("sleep").arg("600").spawn().unwrap();
+        let (mut meant, mut stranger) = (sleeper(), None);
+        let _ = kill_if(meant.id() as i32, || {
+            meant.kill().and_then(|()| meant.wait()).unwrap();
+            fs::write("/proc/sys/kernel/ns_last_pid", (meant.id() - 1).to_string()).unwrap();
+            stranger = Some(sleeper());
+            true
+        });
+        let mut stranger = stranger.unwrap();
+        assert_eq!(stranger.id(), meant.id());
+        kill_process(Pid::from_child(&stranger), Signal::TERM).unwrap();
+        assert_eq!(stranger.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+    }
 }
