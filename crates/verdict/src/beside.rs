@@ -6,7 +6,7 @@
 use driftnet_base::{BitSet, BoatMap};
 
 use crate::{
-    Draw, Evidence, Rule, Toss,
+    Boat, Draw, Evidence, Rule, Toss,
     constants::{FEWEST_ACCUSING, LASTING_S, ONE_NEIGHBOURHOOD, SWITCH_FALLS_ONE_IN, WINDOW_SLOTS},
     plain::{Falls, Sides},
     standing::{Fall, Staged, Standings},
@@ -53,6 +53,20 @@ impl<'a> Standings<'a> {
         }
         sides.retain(|it| !it.others.is_empty());
         self.strongest(&sides)
+    }
+
+    /// The boats whose falls may have lasted by now. A boat speaks only when its scores change, so shore must ask them.
+    pub fn may_have_lasted(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let is_due = |it: &&Staged| {
+            let is_old = |fall: Fall| {
+                fall.is_clear() && self.ran_by_now_s(it.boat).saturating_sub(fall.at_s) >= LASTING_S
+            };
+            it.fall.is_some_and(is_old) && !it.has_a_lasting_fall()
+        };
+        let could_recall = self.scene.is_last()
+            && (FEWEST_ACCUSING..self.scene.boats().count()).contains(&self.down())
+            && !self.others_show_weather();
+        self.staged.iter().filter(move |it| could_recall && is_due(it)).map(|it| it.boat)
     }
 
     /// Whether the evidence is of boats that fell after a good soak in a complete rollout, and that are neither most of a

@@ -79,6 +79,7 @@ fn judge_like_with_like(case: &Case) -> Finding {
     let is_well = health.is_ok();
     let verdict = judge.verdict(judge.clear(health), &charge);
     charge.suspects.extend(opinions.into_iter().flat_map(|it| it.needed));
+    charge.suspects.extend(standings.may_have_lasted());
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = match &verdict {
         Verdict::Wait(Reason::Doubt(doubt)) if charge.needs_a_lot => Some(Alert::Fallen(doubt.boats.clone())),

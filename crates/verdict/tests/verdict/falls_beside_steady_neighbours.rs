@@ -81,3 +81,15 @@ fn a_storm_that_spares_a_few_boats_recalls_nothing() {
         assert!(!recalls(&mut long_after(&[boats]), 900, |boat| boat.id.0 > spared), "{boats}");
     }
 }
+
+/// Real boats tell of a fall once, and then say nothing until shore asks.
+#[test]
+fn shore_asks_whether_the_falls_have_lasted() {
+    let (mut fleet, falls) = (long_after(&[12]), |boat: &Member| boat.id.0.is_multiple_of(2));
+    assert!(!recalls(&mut fleet, 60, falls));
+    assert!((60..330).step_by(10).any(|_| {
+        let wanted = fleet.finding().wanted;
+        fleet.boats.iter_mut().for_each(|boat| boat.is_heard = wanted.contains(&boat.id));
+        recalls(&mut fleet, 10, falls)
+    }));
+}
