@@ -220,6 +220,8 @@ pub struct RadioSettings {
     pub nominal_rate: Option<BitRate>,
     /// The cap that boats are told.
     pub share: Option<Share>,
+    /// In the simulator, the stations with these names are not told it.
+    pub uncapped: Vec<String>,
     pub loss: Share,
     pub loss_spread: Share,
     pub loss_burst: Span,
@@ -271,6 +273,7 @@ impl Default for RadioSettings {
             rate: BitRate(2_000_000),
             nominal_rate: None,
             share: None,
+            uncapped: Vec::new(),
             loss: Share(0.2),
             loss_spread: Share(0.0),
             loss_burst: Span(0),

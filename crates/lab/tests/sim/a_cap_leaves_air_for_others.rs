@@ -281,3 +281,27 @@ fn a_cap_holds_where_a_radio_senses_both_ends_of_a_ring() {
         assert!(report.passed(), "seed {seed}: {report}");
     }
 }
+
+/// 6 MB crosses two hops in about three minutes if all have a cap of 0.5. Here the `uncapped` stations lack it.
+fn assert_not_slowed_by(uncapped: &[&str]) {
+    let is_slow = |seed| {
+        let head =
+            format!("seed = {seed}\nwarm_up = '4m'\nlimit = '8m'\n[fleet]\npositions = ''\nmodel = '12MB'");
+        let text = format!("{head}\n[radio]\nshare = 0.5\nuncapped = {uncapped:?}\n{}", small_release("6MB"));
+        let scenario = Scenario::parse(&text, common::chart(&[[0.9, 0.0], [1.8, 0.0]])).unwrap();
+        sim::run(&scenario, Default::default()).unwrap().report.settled_s.is_none_or(|it| it > 240.0)
+    };
+    assert!(!any_fails(8, is_slow), "caps that differ held up a delivery");
+}
+
+#[test]
+fn capped_boats_are_fed_by_a_shore_that_has_no_cap() {
+    assert_not_slowed_by(&["shore"]);
+}
+
+/// An open bug, on about two seeds in three: see journal/bugs/20.32-caps-that-differ.md.
+#[test]
+#[should_panic(expected = "caps that differ held up a delivery")]
+fn a_boat_with_no_cap_is_fed_by_a_capped_relay() {
+    assert_not_slowed_by(&["shore", "boat2"]);
+}

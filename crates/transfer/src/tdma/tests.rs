@@ -299,3 +299,13 @@ fn under_a_cap_a_winner_takes_its_turn_though_it_is_answering_a_pull() {
         boat.world.counters
     );
 }
+
+#[test]
+fn a_capped_boat_passes_on_no_schedule_without_its_cap_and_soon_leaves_one_that_brings_nothing() {
+    let mut boat = Boat::new();
+    boat.world.radio.share = 0.5;
+    boat.wait(seconds(80));
+    assert_eq!([boat.count("schedule", "joined"), boat.count("schedule", "left")], [1, 1]);
+    let describes = |it: &Payload| matches!(it.decode(), Some(Message::Beacon(it)) if it.schedule.is_some());
+    assert!(boat.clock().is_some() && !boat.world.air.0.iter().any(describes));
+}

@@ -252,12 +252,13 @@ impl Boat {
         let retention = if id.is_shore() { Retention::SHORE } else { Retention::BOAT };
         // As in a config, a limit that is set holds for shore too.
         let shelved = if world.kept_deltas == retention.deltas { retention.shelved } else { 0 };
+        let is_uncapped = world.true_radio.uncapped.iter().any(|name| name == world.chart.name(self.station));
         Settings {
             id,
             key: key(world.seed, id),
             licence: world.licences[self.station].clone(),
             frame_key: world.frame_key.clone(),
-            radio: world.radio,
+            radio: if is_uncapped { driftnet_node::Radio { share: 1.0, ..world.radio } } else { world.radio },
             strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
             sample_every: world.load_times.keys().map(|&track| (track, self.role.sample_every)).collect(),
             retention: Retention { deltas: world.kept_deltas, shelved, ..retention },

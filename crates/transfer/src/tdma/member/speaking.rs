@@ -186,6 +186,9 @@ impl Member {
 
     /// The plan with the most utility, whether for the host or for a guest.
     fn best_plan(&self, cx: &Context, topology: &Topology, arrivals: &Arrivals) -> Plan {
+        if self.is_visitor() {
+            return Plan::default();
+        }
         let have = self.slow_disk.allows(self.stream(), &self.prediction.have);
         let host = Plan::new(&topology.peers, &have, self.timing.round.slots, &self.utility);
         let guest = self
@@ -222,7 +225,7 @@ impl Member {
             one_hop,
             two_hop,
             gap: self.slowdowns.suspect.map(|it| it.gap),
-            schedule: describes.then_some(self.timing.schedule),
+            schedule: (describes && !self.is_visitor()).then_some(self.timing.schedule),
         }
     }
 
