@@ -24,7 +24,7 @@ pub(crate) use self::{
 };
 use crate::timers::{ADVERT_INTERVAL, HELLO_INTERVAL};
 pub use crate::{
-    log::shared::{Head, LogReply, LogRequest},
+    log::shared::{Head, LogReply, LogRequest, Members},
     timers::{LEASE, SILENCE_LIMIT},
 };
 
