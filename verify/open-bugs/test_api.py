@@ -5,25 +5,12 @@ import random
 import threading
 import time
 
-from harness.api import API, PORT, client, new_token, relay, trust
-from harness.commands import publish, run, try_publish
+from harness.api import API, PORT, client, new_token, trust
+from harness.commands import publish, run
 from harness.fleets import fleet
-from harness.models import model, noise
+from harness.models import model
 from harness.outcome import demand
 from harness.setting import CONTROL
-from harness.status import versions
-
-
-def test_a_slow_upload_is_cleared_away_as_it_arrives():
-    """A delta of 4.5 MB that goes up at a steady 24 kB/s must be published.
-
-    In the control it goes up at 400 kB/s."""
-    bytes_per_s = 400_000 if CONTROL else 24_000
-    fleet("auk", ashore=API)
-    job = client(new_token("ci"), relay(lambda piece: time.sleep(len(piece) / bytes_per_s)))
-    large = model("v2", head=noise(2, 4_500_000))
-    done = try_publish(large, "--base-model", model("v1"), at=".", env=job, limit=1400)
-    demand(done.code == 0 and 2 in versions(), f"`publish` gave {done}")
 
 
 def test_one_tokens_pollers_shut_out_anothers_rollback():

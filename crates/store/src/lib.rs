@@ -26,6 +26,7 @@ mod scrub;
 mod second;
 mod shape;
 mod sources;
+mod spare_models;
 mod spares;
 mod stock;
 mod store;
@@ -40,7 +41,7 @@ pub use files::ModelFiles;
 pub use forget::Past;
 pub use format::{FORMAT, check_format};
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
-pub use memos::{Memo, MemoWriter, Saving, keep_memos_of};
+pub use memos::{Memo, MemoWriter, Saving, keep_memos_of, sign_memos_as};
 pub use packs::{StoredDelta, chunks_in};
 pub use paths::{
     AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,
@@ -48,5 +49,6 @@ pub use paths::{
 };
 pub use reading::Reading;
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
+pub use spare_models::SpareModel;
 pub use spares::{SECOND_DELTAS, SpareDelta, Spared};
 pub use store::{Store, StoreError};

@@ -12,7 +12,7 @@ use super::{Format, timers};
 use crate::{
     config::Config,
     control::Client,
-    data::{SECOND_IS_UNREAD, of_track, read_second},
+    data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
     no_model,
     unsaved::Unsaved,
 };
@@ -24,8 +24,10 @@ const LISTENING: &str =
 pub fn run(config: &Config, format: Format) -> Result<()> {
     let daemon =
         Client::new(config).with_timeout(timers::GUARD_TIMEOUT).status().ok().map(|station| station.status);
-    // This runs in every `activate`, where there is no time to read the model again.
-    let version = match daemon.as_ref().and_then(|daemon| vouched_for(config, daemon)) {
+    // This runs in every `activate`, where there is no time to read the model again. At any other time the daemon's
+    // verification may be minutes old.
+    let loading = daemon.as_ref().filter(|daemon| daemon.loading != Some(false));
+    let version = match loading.and_then(|daemon| vouched_for(config, daemon)) {
         Some(version) => version,
         None => verify(config, daemon.as_ref())?,
     };
@@ -48,6 +50,7 @@ fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     let mut remembered =
         read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
+    remembered.is_unread = remembered.is_unread || leads_nowhere(&config.second);
     remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
@@ -59,7 +62,8 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     // Both places may be older than a rollback that a neighbour is about to tell of.
     let is_listening = daemon.is_some_and(|daemon| !daemon.awake && daemon.running.is_none());
     ensure!(!is_listening || current.is_factory(), LISTENING);
-    let has_loaded_it = daemon.is_some_and(|daemon| daemon.running == Some(current.version));
+    let has_loaded_it =
+        daemon.is_some_and(|daemon| [daemon.running, daemon.current].contains(&Some(current.version)));
     ensure!(!contents.second_is_unread || current.is_factory() || has_loaded_it, SECOND_IS_UNREAD);
     Ok(current.version)
 }

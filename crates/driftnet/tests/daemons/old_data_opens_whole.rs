@@ -159,7 +159,7 @@ fn shore_knows_its_second_place_and_so_does_not_pause_again() {
     // With the data folder dead, only a second place that shore has recognised can confirm an order.
     let dead = disk.fault(Calls::CHANGE, "shore/data", Effect::Fail(libc::EIO));
     harbour.start_with("shore", disk.driftnet());
-    harbour.at_shore("rollback 4");
+    harbour.at_shore_only_in("second place", "rollback 4");
     assert_eq!(harbour.read("shore/data/last-second"), old);
     drop(dead);
     harbour.wait_until("the note has the place's new ID", || {
@@ -368,7 +368,7 @@ fn a_second_place_of_a_later_format_is_done_without() {
     fs::write(harbour.path("brant/second/format-3"), "").unwrap();
     let before = snapshot(harbour.path("brant/second"));
     harbour.start("brant");
-    harbour.ok("import rollback-4.bundle --config brant/driftnet.toml");
+    harbour.only_in("data folder", "import rollback-4.bundle --config brant/driftnet.toml");
     harbour.ok("hold 1h --config brant/driftnet.toml");
     wait_loaded(&harbour, "brant", 2);
     assert!(harbour.status("brant")["second_place_error"].to_string().contains("a later Driftnet"));

@@ -8,6 +8,7 @@ mod shore_alone;
 mod three_shores;
 
 mod a_few_boats_decide_nothing;
+mod a_full_second_place_takes_rollbacks;
 mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;
@@ -29,6 +30,7 @@ mod shore_among_several;
 mod shore_is_not_misled;
 mod shore_lists_boats_of_any_number;
 mod shore_never_waits_for_its_signer;
+mod shore_proves_that_it_is_current;
 mod shore_says_when_bytes_are_lost;
 mod shore_signs_only_what_it_should;
 mod shore_stays_bounded;

@@ -7,6 +7,7 @@ mod leftovers;
 mod records;
 mod saving;
 mod second;
+mod spare_models;
 mod spares;
 mod status;
 mod summaries;
@@ -173,6 +174,7 @@ impl Node {
         }
         self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
+        self.link.egress.count(now, len, is_symbol);
         self.tell_strategy(Input::Frame { from, len, is_symbol });
         match &frame.body {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
@@ -289,6 +291,8 @@ impl Node {
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
             }
+            Done::SpareModel(release, result) => return self.handle_model_spared(&release, result),
+            Done::RestoreModel(release, result) => return self.handle_model_restored(&release, result),
             Done::SpareAudit(result) => return self.handle_audit_spared(result),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::ListVolumes(names) => out.notice(Notice::VolumesListed(names)),

@@ -11,8 +11,8 @@ use driftnet_base::Time;
 use driftnet_release::{Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
-use super::Node;
-use crate::timers;
+use super::{Node, spare_models::ModelChecks};
+use crate::{saves::SILENT, timers};
 
 /// Archived notes wait for their file's copy, but no more than this many.
 const MOST_ARCHIVED: usize = 2000;
@@ -20,7 +20,8 @@ const MOST_ARCHIVED: usize = 2000;
 #[derive(Default)]
 pub(super) struct Spares {
     started: Time,
-    is_busy: bool,
+    pub is_busy: bool,
+    pub models: ModelChecks,
     /// The delta that the job under way is about. It is not cleared away meanwhile, since that runs in another lane.
     pub at_work_on: Option<Release>,
     checks: BTreeMap<ReleaseId, SpareCheck>,
@@ -52,6 +53,11 @@ impl Spares {
     pub fn state(&self, release: &Release) -> Option<Result<(), String>> {
         Some(self.checks.get(&release.id())?.error.clone().map_or(Ok(()), Err))
     }
+
+    /// Has a copy that failed tried again at once.
+    pub fn retry(&mut self, release: &Release) {
+        self.checks.retain(|id, check| *id != release.id() || check.error.is_none());
+    }
 }
 
 impl Node {
@@ -79,6 +85,25 @@ impl Node {
             && (self.spares.audit_at.is_none() || self.spared().iter().any(is_unasked))
     }
 
+    /// Whether the second place has its copy of a release that was published at `since`, if it is to have one. `None` while
+    /// it is too soon to say.
+    pub fn outcome_of_spare(&self, release: &Release, since: Time) -> Option<Result<(), String>> {
+        if !self.second.takes_spares() || !self.is_whole(release) || !self.spared().contains(&release) {
+            return Some(Ok(()));
+        }
+        let has_manifest = self.has_manifest_in_second(release) || self.second.has_synced_all();
+        let check = self.spares.checks.get(&release.id()).filter(|it| it.was_whole);
+        let megabytes = (release.layout(Part::Delta).len >> 20) as u32;
+        let timeout = timers::SPARE_TIMEOUT + timers::SPARE_TIME_PER_MEGABYTE * megabytes;
+        match (check, &self.second.error) {
+            (Some(check), _) if has_manifest => Some(check.error.clone().map_or(Ok(()), Err)),
+            (_, Some(error)) if !has_manifest => Some(Err(error.clone())),
+            _ => {
+                (self.link.now - since >= timeout.min(timers::DELTA_SAVE_TIMEOUT)).then(|| Err(SILENT.into()))
+            }
+        }
+    }
+
     /// Track by track, newest first.
     fn spared(&self) -> Vec<&Release> {
         self.tracks_with_ledgers().flat_map(|(track, ledger)| track.to_spare(ledger)).collect()
@@ -97,6 +122,8 @@ impl Node {
             self.spares.audit_at = self.spares.audit_at.map(|_| Time::NEVER);
             self.spares.covered = self.spares.archived.len();
             Job::SpareAudit(self.retention.audit_volumes.get())
+        } else if let Some(job) = self.next_model_to_restore() {
+            job
         } else if let Some(delta) = self.next_delta() {
             self.spares.checks.retain(|id, check| {
                 check.track != delta.release.track() || delta.kept.iter().any(|kept| kept.id() == *id)
@@ -104,6 +131,8 @@ impl Node {
             self.spares.was_lacking = delta.lacking.len();
             self.spares.at_work_on = Some(delta.release.clone());
             Job::SpareDelta(delta)
+        } else if let Some(job) = self.next_model_to_spare() {
+            job
         } else {
             return;
         };
@@ -158,6 +187,9 @@ impl Node {
         if spared.was_absent && last.as_ref().is_some_and(|it| it.error.is_none()) {
             spares.checks.clear();
         }
+        if spared.was_absent {
+            spares.models.doubt();
+        }
         spared.gone.iter().for_each(|other| _ = spares.checks.remove(&other.id()));
         if !spared.restored.is_empty() {
             table.add(out, &release, spared.restored.iter());
@@ -181,6 +213,9 @@ impl Node {
         );
         spares.is_busy = false;
         spares.at_work_on = None;
+        if self.saves.queue.iter().any(|save| save.ticket.is_some()) {
+            self.review_at = self.link.now;
+        }
         self.review_spares();
     }
 }

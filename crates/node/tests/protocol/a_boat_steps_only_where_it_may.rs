@@ -1,13 +1,13 @@
 //! Forward only under a stage and no hold, back only for a rollback, and after a restart to where it was.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use crate::aboard::{Aboard, obeys};
 use crate::bench::FLEET;
 use crate::office::Office;
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, Stage, TrackName, Version};
-use driftnet_store::Lane;
+use driftnet_release::{BoatId, Direct, Part, Stage, TrackName, Version};
+use driftnet_store::{Kept, Lane, RealDisk, Remembered, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -57,12 +57,12 @@ fn a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past() {
     assert_eq!((boat.loads(), boat.says()), (vec![2, 1, 2], Some(2)));
 }
 
-/// The boat has stepped back from version 2, whose blocks have just come.
+/// The boat has stepped back from version 2, and been held on 1 for so long. The blocks of 2 have just come.
 fn repaired_by_air(hold: Duration) -> Aboard {
     let mut boat = Aboard::on(2);
-    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, hold).unwrap();
     boat.ruin(2);
     boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, hold).unwrap();
     boat.bench.hear_part(&boat.version(2), Part::Model);
     boat
 }
@@ -258,6 +258,7 @@ fn runs_with_crashes(is_licensed: bool, is_held: bool, crashes: impl Fn(u32, usi
             boat.bench.node.resume_hold(TrackName::DEFAULT, if is_held { HOUR } else { Duration::ZERO });
         }
     }
+    assert_eq!(boat.bench.recover().ok(), boat.has.map(Version));
     boat.loads()
 }
 
@@ -274,4 +275,25 @@ fn but_it_returns_if_those_were_power_cuts() {
     for cuts in [3, 5, 7, 40] {
         assert_eq!(runs_with_crashes(true, false, |_, round| round < cuts).last(), Some(&2), "{cuts}");
     }
+}
+
+#[test]
+fn after_corruption_it_falls_past_a_version_that_does_not_load() {
+    let mut boat = Aboard::on(3);
+    boat.ruin(3);
+    boat.pass_until(
+        |hook, version| Some(Answer::of(!hook.loads() || version != 2)),
+        |boat| boat.has == Some(1),
+    );
+}
+
+#[test]
+fn recover_does_not_move_a_held_boat_to_a_repaired_version() {
+    let mut boat = repaired_by_air(HOUR);
+    boat.pass(30, obeys);
+    let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BoatId(1))];
+    let (disk, second) =
+        (RealDisk::new(boat.bench.path("")), Remembered { entries, ..Remembered::default() });
+    let (store, contents) = Store::open_with(Arc::new(disk), Arc::new(Direct), None, second).unwrap();
+    assert_eq!(store.recover(&contents, || false).unwrap().version, Version(1));
 }
