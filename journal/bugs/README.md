@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 352, 154 are fixed, 22 are partly fixed, 153 are open, and 23 are limits that no station can avoid, or that break no promise.
+Of the 383, 267 are fixed, 47 are partly fixed, 44 are open, and 25 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md). Those of the dashboard have none.
 The files here whose names begin with a letter are about bugs from before that release.
@@ -16,19 +16,25 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | A failed start stops the detector and nobody starts it | fixed | [1.4](1.4-a-failed-start-leaves-the-detector-off.md) |
 | 1. What the detector has loaded | A health command that went with its detector brings no reload | fixed | [1.7](1.7-an-unrunnable-health-brings-no-reload.md) |
 | 1. What the detector has loaded | `guard` passes a rolled-back `current` that came back | fixed | [2.5](2.5-an-unread-second-place-passes-a-rolled-back-version.md) |
-| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | partly fixed | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md) |
-| 1. What the detector has loaded | A detector that starts by itself loads before anyone has listened for rollbacks | partly fixed | [1.11](1.11-the-guard-passes-before-the-daemon-has-listened.md) |
-| 1. What the detector has loaded | After three crashes in a revert, a boat loads without listening | open | [1.12](1.12-what-a-restart-cannot-know.md) |
-| 1. What the detector has loaded | On a read-only disk, a detector with no `guard` restarts on the rolled-back model | open | [1.12](1.12-what-a-restart-cannot-know.md) |
-| 1. What the detector has loaded | A model that is corrupted as it loads runs for minutes | partly fixed | [1.9](1.9-corrupted-as-it-loads.md) |
+| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | partly fixed | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | A detector that starts by itself loads before anyone has listened for rollbacks | partly fixed | [1.11](1.11-the-guard-passes-before-the-daemon-has-listened.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | After three crashes in a revert, a boat loads without listening | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | On a read-only disk, a detector with no `guard` restarts on the rolled-back model | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | A model that is corrupted as it loads runs for minutes | partly fixed | [1.9](1.9-corrupted-as-it-loads.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
 | 1. What the detector has loaded | One failed swap refuses every later hold | fixed | [1.8](1.8-a-failed-swap-refuses-every-hold.md) |
-| 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | open | [1.12](1.12-what-a-restart-cannot-know.md) |
-| 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | open | [1.12](1.12-what-a-restart-cannot-know.md) |
-| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | partly fixed | [1.13](1.13-a-restart-in-a-revert-stops-the-fallback.md) |
 | 1. What the detector has loaded | A rolled-back config's broken `activate` stays for good | fixed | [1.40](1.40-unproven-commands-stay-for-good.md) |
 | 1. What the detector has loaded | A revert uses old commands while a config is set aside | fixed | [1.41](1.41-a-config-that-is-set-aside.md) |
+| 1. What the detector has loaded | A set-aside config's commands outlive its rollback | fixed | [1.50](1.50-a-set-aside-configs-commands-outlive-its-rollback.md) |
+| 1. What the detector has loaded | A withdrawn config's command runs for good | partly fixed | [1.51](1.51-a-withdrawn-configs-command-runs-for-good.md) |
+| 1. What the detector has loaded | `guard` passes a corrupt model while the daemon runs | fixed | [1.52](1.52-guard-passes-a-corrupt-model.md) |
+| 1. What the detector has loaded | A damaged nameplate leaves a rolled-back detector running | fixed | [1.53](1.53-a-damaged-nameplate-leaves-a-detector-running.md) |
+| 1. What the detector has loaded | `guard` passes a rolled-back version while the daemon is still listening | fixed | [1.70](1.70-guard-passes-while-the-daemon-listens.md) |
+| 1. What the detector has loaded | A detector that dies during a `check` is said to run, and is not reloaded | fixed | [1.71](1.71-a-detector-that-dies-during-a-check.md), [327](../327-health-beside-a-check.md) |
 | 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
-| 2. Unknown taken for absent | A lost data folder takes the released config and program with it | partly fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
+| 2. Unknown taken for absent | A lost data folder takes the released config and program with it | fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
 | 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
 | 2. Unknown taken for absent | A confirmed hold is lost with the data folder | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
 | 2. Unknown taken for absent | A reboot ends the crew's hold | fixed | [2.4](2.4-a-reboot-ends-the-crews-hold.md) |
@@ -40,41 +46,53 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | A data folder emptied at sea is never refilled | fixed | [2.10](2.10-an-emptied-data-folder-is-never-refilled.md) |
 | 2. Unknown taken for absent | A damaged key file leaves a boat without a model | fixed | [2.11](2.11-a-damaged-key-leaves-a-boat-without-a-model.md) |
 | 2. Unknown taken for absent | A spoilt note of an ended hold holds the boat for 12 hours | fixed | [2.12](2.12-a-spoilt-copy-of-an-ended-hold-holds-for-12-hours.md) |
-| 2. Unknown taken for absent | An old or doubly damaged data folder makes a boat step back | open | [2.13](2.13-what-is-left-open.md) |
-| 2. Unknown taken for absent | The factory version runs while a lost model is rebuilt | partly fixed | [2.14](2.14-the-factory-version-runs-on-the-way-back.md) |
-| 2. Unknown taken for absent | A forgotten fallback stays damaged | open | [2.13](2.13-what-is-left-open.md) |
-| 2. Unknown taken for absent | The reserve for rollbacks does not work on btrfs or ZFS | open | [2.13](2.13-what-is-left-open.md) |
-| 2. Unknown taken for absent | After three rollbacks a boat reverts to the factory model, and a held boat stays on it | open |  |
+| 2. Unknown taken for absent | An old or doubly damaged data folder makes a boat step back | open | [2.13](2.13-what-is-left-open.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 2. Unknown taken for absent | The factory version runs while a lost model is rebuilt | partly fixed | [2.14](2.14-the-factory-version-runs-on-the-way-back.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 2. Unknown taken for absent | A forgotten fallback stays damaged | partly fixed | [19.12](19.12-a-forgotten-fallback-stays-damaged.md) |
+| 2. Unknown taken for absent | The reserve for rollbacks does not work on btrfs or ZFS | partly fixed | [2.45](2.45-no-reserve-on-btrfs.md) |
+| 2. Unknown taken for absent | After three rollbacks a boat reverts to the factory model, and a held boat stays on it | fixed | [2.44](2.44-three-rollbacks-lead-to-the-factory-model.md) |
 | 2. Unknown taken for absent | Another fleet's second place gives a boat its commands and its hold | fixed | [2.43](2.43-a-foreign-second-place-gives-its-commands.md) |
-| 2. Unknown taken for absent | An emptied data folder drops the kept config at the next start | open | [2.42](2.42-an-emptied-data-folder-drops-the-kept-config.md) |
-| 2. Unknown taken for absent | A hold that ended under 0.2.0 returns after a reboot | open | [2.41](2.41-an-ended-hold-returns.md) |
-| 2. Unknown taken for absent | A look back to 0.2.0 runs a version that only a summary had rolled back | open | [2.40](2.40-a-look-back-forgets-a-summarys-rollback.md) |
+| 2. Unknown taken for absent | An emptied data folder drops the kept config at the next start | fixed | [2.42](2.42-an-emptied-data-folder-drops-the-kept-config.md) |
+| 2. Unknown taken for absent | A hold that ended under 0.2.0 returns after a reboot | fixed | [2.41](2.41-an-ended-hold-returns.md) |
+| 2. Unknown taken for absent | A look back to 0.2.0 runs a version that only a summary had rolled back | fixed | [2.40](2.40-a-look-back-forgets-a-summarys-rollback.md), [318](../318-what-an-older-program-leaves.md) |
+| 2. Unknown taken for absent | A withdrawal breaks a confirmed hold | fixed | [2.50](2.50-a-withdrawal-breaks-a-hold.md) |
+| 2. Unknown taken for absent | Another boat's second place ends a hold | fixed | [2.51](2.51-another-boats-second-place-ends-a-hold.md) |
+| 2. Unknown taken for absent | A slow second place loses the crew's hold to an old data folder | fixed | [2.52](2.52-a-slow-second-place-loses-the-crews-hold.md) |
+| 2. Unknown taken for absent | A rotation undoes a rollback that a summary proved | fixed | [2.53](2.53-a-rotation-undoes-a-summarys-rollback.md) |
+| 2. Unknown taken for absent | A reboot moves a held boat to another version | fixed | [2.54](2.54-recover-moves-a-held-boat.md) |
+| 2. Unknown taken for absent | `guard` and `recover` pass a version if the second disk is not there | fixed | [2.55](2.55-a-second-disk-that-is-not-there.md) |
+| 2. Unknown taken for absent | A held boat stays on the factory model after its own is repaired | fixed | [2.70](2.70-a-held-boat-stays-on-the-factory-model.md), [326](../326-a-hold-names-a-version.md) |
+| 2. Unknown taken for absent | A multicast radio that returns under its old index stays deaf | fixed | [2.71](2.71-a-multicast-radio-returns-deaf.md) |
 | 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
 | 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
 | 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
-| 3. The 30 seconds | Two large reverts at once are late on a slow disk | open |  |
-| 3. The 30 seconds | A long `check` delays the fallback | open |  |
+| 3. The 30 seconds | Two large reverts at once are late on a slow disk | open | [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 3. The 30 seconds | A long `check` delays the fallback | open | [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 3. The 30 seconds | After corruption, an unloadable fallback leads to no older one | fixed | [3.50](3.50-after-corruption-no-older-fallback.md) |
 | 4. Upgrades | A kept program that takes the boat down is never left | fixed | [4.1](4.1-a-program-that-takes-the-computer-down-is-never-left.md) |
 | 4. Upgrades | A deaf boat that restarts never looks back | fixed | [4.2](4.2-a-deaf-boat-that-restarts-never-looks-back.md) |
 | 4. Upgrades | Two rollbacks send a boat past its last good config | fixed | [4.3](4.3-two-rollbacks-send-a-boat-past-its-last-good-config.md) |
 | 4. Upgrades | A boat that loses a label drops its config at a restart | fixed | [4.4](4.4-a-lost-label-drops-the-config.md) |
-| 4. Upgrades | An upgrade passes its trial though the boat no longer relays | open | [267](../267-counts-that-rescue-a-boat.md) |
+| 4. Upgrades | An upgrade passes its trial though the boat no longer relays | partly fixed | [4.44](4.44-a-trial-passes-a-boat-that-does-not-relay.md), [319](../319-a-trial-needs-a-control.md) |
 | 4. Upgrades | A failing config trial gets a good model blamed | fixed | [4.5](4.5-a-config-on-trial-gets-a-good-model-blamed.md) |
 | 4. Upgrades | A boat that lost a label fails every trial | fixed | [4.31](4.31-a-boat-that-lost-a-label-fails-every-trial.md) |
-| 4. Upgrades | Trials put off the reload of a dead detector | open | [4.32](4.32-trials-put-off-a-reload.md) |
+| 4. Upgrades | Trials put off the reload of a dead detector | fixed | [4.32](4.32-trials-put-off-a-reload.md) |
 | 4. Upgrades | A full disk is blamed on the release on trial | fixed | [4.6](4.6-a-trial-is-blamed-for-the-boats-own-fault.md) |
 | 4. Upgrades | A missing program blames the new version | fixed | [4.20](4.20-a-missing-program-blames-the-new-version.md) |
 | 4. Upgrades | Of two versions that fail in one outage, only the last is tried again | fixed | [4.9](4.9-a-second-failure-hides-the-first.md) |
 | 4. Upgrades | A program that crashes after its trial is tried for ever | fixed | [4.7](4.7-a-program-that-crashes-after-its-trial-is-tried-for-ever.md) |
 | 4. Upgrades | A boat beside shore looks back | fixed | [4.8](4.8-a-boat-beside-shore-looks-back.md) |
-| 4. Upgrades | A new track's first model runs with no stage | open | [267](../267-counts-that-rescue-a-boat.md) |
-| 4. Upgrades | A boat never steps back from a version that crashes it within a minute | open | [267](../267-counts-that-rescue-a-boat.md) |
+| 4. Upgrades | A new track's first model runs with no stage | fixed | [4.45](4.45-a-new-tracks-first-model-has-no-stage.md) |
+| 4. Upgrades | A boat never steps back from a version that crashes it within a minute | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
 | 4. Upgrades | A confirmed `retry` that arrives during a failing try is lost | fixed | [4.30](4.30-a-retry-during-a-failing-try.md) |
-| 4. Upgrades | A rotation during a config's trial sends a false `no_model` | open |  |
-| 4. Upgrades | A config that knocks the detector out is tried for ever | partly fixed | [4.42](4.42-a-config-that-wedges-the-detector-is-tried-for-ever.md) |
+| 4. Upgrades | A rotation during a config's trial sends a false `no_model` | fixed | [4.47](4.47-a-rotation-in-a-trial-pages-no-model.md) |
+| 4. Upgrades | A config that knocks the detector out is tried for ever | fixed | [4.42](4.42-a-config-that-wedges-the-detector-is-tried-for-ever.md) |
 | 4. Upgrades | A rollback returns to a config that was left for deafness | fixed | [4.41](4.41-a-rollback-returns-to-a-release-that-was-left.md) |
-| 4. Upgrades | A stale second copy of the slots wins after a return to the old package | open | [4.43](4.43-a-stale-second-copy-of-the-slots-wins.md) |
+| 4. Upgrades | A stale second copy of the slots wins after a return to the old package | fixed | [4.43](4.43-a-stale-second-copy-of-the-slots-wins.md) |
 | 4. Upgrades | Repeated trials keep a model waiting | fixed | [4.40](4.40-repeated-trials-keep-a-model-waiting.md) |
+| 4. Upgrades | A config that drops the score passes its trial | fixed | [4.50](4.50-a-config-that-drops-the-score-passes.md) |
+| 4. Upgrades | A config whose command takes the boat down is never left | partly fixed | [4.51](4.51-a-configs-command-takes-the-boat-down.md) |
+| 4. Upgrades | Two rollbacks with no restart send a boat past its last good config | fixed | [4.52](4.52-two-rollbacks-with-no-restart.md) |
 | 5. Healthy by default | Boats that boot into a release are always healthy | fixed | [5.1](5.1-a-boat-boots-into-a-release.md) |
 | 5. Healthy by default | Light haze passes canaries that have collapsed | fixed | [5.2](5.2-a-haze-excuses-a-collapse.md) |
 | 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed | [5.3](5.3-the-last-stage-passes-sick.md) |
@@ -89,11 +107,12 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | An error message is read as a perfect score | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
 | 5. Healthy by default | An error that ends in a percentage is a perfect score | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
 | 5. Healthy by default | A perfect score with a label recalls a good release | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
-| 5. Healthy by default | A lone metric is also judged as the score | open | [5.12](5.12-a-lone-metric-is-also-the-score.md) |
+| 5. Healthy by default | A lone metric is also judged as the score | fixed | [5.12](5.12-a-lone-metric-is-also-the-score.md) |
+| 5. Healthy by default | Boats on 0.2.0 with no score show a false fault under a new shore | open |  |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
 | 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
-| 6. Evidence and its release | A newer download delays a recall | open | [271](../271-evidence-names-its-release.md) |
+| 6. Evidence and its release | A newer download delays a recall | open | [6.11](6.11-a-newer-download-delays-a-recall.md) |
 | 6. Evidence and its release | A release that kills its canaries takes the last one with it | fixed | [6.3](6.3-silence-recalls-the-fallback.md) |
 | 6. Evidence and its release | A rollback in poor weather recalls the fallback too | fixed | [6.5](6.5-weather-recalls-the-fallback.md) |
 | 6. Evidence and its release | The last boat on a good version gets it recalled | fixed | [6.6](6.6-the-last-boat-recalls-a-version.md) |
@@ -102,38 +121,39 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | Held back canaries blame the next release | fixed | [6.9](6.9-held-back-canaries-blame-the-next.md) |
 | 6. Evidence and its release | Canaries that hear late are compared with nobody | fixed | [6.10](6.10-late-canaries-have-no-controls.md) |
 | 6. Evidence and its release | A sound boat is sometimes called unhealthy | open |  |
-| 6. Evidence and its release | A quick fix is measured against a sick release that reached every boat | open | [6.21](6.21-a-fix-hides-behind-a-release-for-everyone.md) |
-| 6. Evidence and its release | An earlier haze excuses a collapse | open | [6.22](6.22-an-earlier-haze-excuses-a-collapse.md) |
-| 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | open | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
-| 6. Evidence and its release | A rule that an order named is dropped by the next | open | [6.24](6.24-a-named-rule-is-dropped.md) |
-| 6. Evidence and its release | A stage passes without a pinned canary that is on hold | open | [6.25](6.25-a-held-pinned-canary-is-not-awaited.md) |
-| 6. Evidence and its release | A new metric takes its baseline on a sick release | open | [6.26](6.26-a-new-metric-has-a-sick-baseline.md) |
-| 6. Evidence and its release | A good release that begins to print a score never passes | open | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
-| 6. Evidence and its release | A metric that is named late stops a good rollout | open | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
-| 7. Thin evidence | A late sickness with no holdback only alerts | open |  |
-| 7. Thin evidence | A sickness of a few boats only alerts | open |  |
-| 7. Thin evidence | Small fleets miss many sick releases | open |  |
-| 7. Thin evidence | Power cuts hide a release's crashes in the last stage | open |  |
-| 7. Thin evidence | A release that keeps `health` from running can escape recall | open |  |
-| 7. Thin evidence | Shore only waits if it has no boats to compare with | open |  |
-| 7. Thin evidence | Some recalls are slower than in 0.1.0 | open |  |
-| 7. Thin evidence | A gate lets crashes of pinned boats recall | open |  |
-| 7. Thin evidence | Unrelated crashes of the canaries recall a good release | open |  |
+| 6. Evidence and its release | A quick fix is measured against a sick release that reached every boat | partly fixed | [6.21](6.21-a-fix-hides-behind-a-release-for-everyone.md) |
+| 6. Evidence and its release | An earlier haze excuses a collapse | fixed | [6.22](6.22-an-earlier-haze-excuses-a-collapse.md) |
+| 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | fixed | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
+| 6. Evidence and its release | A rule that an order named is dropped by the next | fixed | [6.24](6.24-a-named-rule-is-dropped.md) |
+| 6. Evidence and its release | A stage passes without a pinned canary that is on hold | fixed | [6.25](6.25-a-held-pinned-canary-is-not-awaited.md) |
+| 6. Evidence and its release | A new metric takes its baseline on a sick release | fixed | [6.26](6.26-a-new-metric-has-a-sick-baseline.md) |
+| 6. Evidence and its release | A good release that begins to print a score never passes | fixed | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
+| 6. Evidence and its release | A metric that is named late stops a good rollout | fixed | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
+| 6. Evidence and its release | A score that went with a new program or config recalls the model | fixed | [6.29](6.29-a-lost-score-recalls-the-model.md) |
+| 7. Thin evidence | A late sickness with no holdback only alerts | partly fixed | [7.1](7.1-a-late-fall-only-alerts.md), [306](../306-falls-beside-steady-neighbours.md) |
+| 7. Thin evidence | A sickness of a few boats only alerts | partly fixed | [7.2](7.2-a-sick-island-only-alerts.md) |
+| 7. Thin evidence | Small fleets miss many sick releases | open | [308](../308-small-fleets-and-what-stays-open.md) |
+| 7. Thin evidence | Power cuts hide a release's crashes in the last stage | partly fixed | [7.3](7.3-power-cuts-excuse-crashes-for-ever.md) |
+| 7. Thin evidence | A release that keeps `health` from running can escape recall | partly fixed | [7.4](7.4-a-release-stops-health.md) |
+| 7. Thin evidence | Shore only waits if it has no boats to compare with | partly fixed | [7.5](7.5-a-straggler-holds-up-a-recall.md), [7.2](7.2-a-sick-island-only-alerts.md) |
+| 7. Thin evidence | Some recalls are slower than in 0.1.0 | partly fixed | [7.6](7.6-verdicts-slower-than-before.md) |
+| 7. Thin evidence | A gate lets crashes of pinned boats recall | fixed | [7.7](7.7-a-gate-lets-pinned-crashes-recall.md), [307](../307-a-fresh-lot-confirms-a-fault.md) |
+| 7. Thin evidence | Unrelated crashes of the canaries recall a good release | partly fixed | [7.8](7.8-reboots-of-the-canaries.md) |
 | 7. Thin evidence | A storm recalls a good release that every boat runs | open |  |
-| 7. Thin evidence | Boats that sail out of range recall a good release | open |  |
-| 7. Thin evidence | An uneven storm recalls a good release | open |  |
+| 7. Thin evidence | Boats that sail out of range recall a good release | partly fixed | [7.9](7.9-an-outage-recalls-a-release.md) |
+| 7. Thin evidence | An uneven storm recalls a good release | open | [308](../308-small-fleets-and-what-stays-open.md) |
 | 7. Thin evidence | Captured boats recall a good release | open |  |
-| 7. Thin evidence | Captured or absent canaries hold up a good release | open |  |
+| 7. Thin evidence | Captured or absent canaries hold up a good release | partly fixed | [7.6](7.6-verdicts-slower-than-before.md) |
 | 7. Thin evidence | Slow reports lengthen a short soak | open |  |
-| 8. Stages as shares | A pause in the last stage is forgotten | open |  |
-| 8. Stages as shares | A repeated pipeline undoes a pause | open |  |
-| 8. Stages as shares | A staged boat is said to be excluded | open |  |
-| 8. Stages as shares | Revoked boats fill a stage's share | open |  |
-| 8. Stages as shares | The holdback's end stages newly labelled boats | open |  |
+| 8. Stages as shares | A pause in the last stage is forgotten | fixed | [8.2](8.2-a-pause-in-the-last-stage.md) |
+| 8. Stages as shares | A repeated pipeline undoes a pause | fixed | [8.3](8.3-a-repeated-pipeline-undoes-a-pause.md) |
+| 8. Stages as shares | A staged boat is said to be excluded | fixed | [8.4](8.4-a-staged-boat-is-called-excluded.md) |
+| 8. Stages as shares | Revoked boats fill a stage's share | fixed | [8.5](8.5-revoked-boats-fill-a-share.md) |
+| 8. Stages as shares | The holdback's end stages newly labelled boats | fixed | [8.6](8.6-a-holdback-ends-for-other-boats.md) |
 | 8. Stages as shares | A rotation silently voids a repeated stage | fixed | [21.5](21.5-a-rotation-voids-stages-silently.md) |
-| 8. Stages as shares | Enrolling boats stops a rollout in doubt | open |  |
+| 8. Stages as shares | Enrolling boats stops a rollout in doubt | fixed | [8.7](8.7-enrolling-stops-a-rollout.md) |
 | 8. Stages as shares | A stuck last stage cannot be promoted | fixed | [8.1](8.1-a-stuck-last-stage.md) |
-| 8. Stages as shares | A rollout is called complete without naming who is held back | open |  |
+| 8. Stages as shares | A rollout is called complete without naming who is held back | fixed | [8.8](8.8-complete-hides-the-holdback.md) |
 | 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A withdrawal at a follower is never entered | fixed | [9.2](9.2-a-withdrawal-is-never-entered.md) |
@@ -145,9 +165,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 9. Duties in memory | Waiting notifications can be lost | fixed | [9.8](9.8-waiting-notifications-are-lost.md) |
 | 9. Duties in memory | A boat's log counts as received before it is saved | fixed | [9.9](9.9-a-log-counts-before-it-is-saved.md) |
 | 9. Duties in memory | A shore that is lost during `publish` uses up the number | open | [275](../275-duties-come-from-the-log.md) |
-| 9. Duties in memory | Each restart of shore begins the 15 minutes of `unreverted` again | open |  |
+| 9. Duties in memory | Each restart of shore begins the 15 minutes of `unreverted` again | fixed | [9.20](9.20-a-restart-puts-off-unreverted.md) |
 | 9. Duties in memory | A new outage gets an old notification's id | fixed | [9.40](9.40-a-new-outage-has-an-old-id.md) |
 | 9. Duties in memory | A new alert pauses the rollout at a shore on 0.2.0 | fixed | [9.41](9.41-a-new-alert-pauses-an-old-shore.md) |
+| 9. Duties in memory | An old second place sends archived notifications again, under their old ids | limit | [9.21](9.21-an-old-second-place-repeats-notifications.md) |
 | 10. The order of the log | A revocation at a cut-off shore is lost | fixed | [10.1](10.1-a-late-revocation-is-lost.md), [280](../280-a-late-entry-goes-last.md) |
 | 10. The order of the log | An old second place brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
 | 10. The order of the log | A refilled etcd brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
@@ -161,6 +182,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 10. The order of the log | A revocation misses a link that returns | fixed | [10.40](10.40-a-revocation-misses-a-link-that-returns.md) |
 | 10. The order of the log | During an upgrade, an old revocation ends a new token | fixed | [10.42](10.42-an-old-revocation-takes-a-new-token.md) |
 | 10. The order of the log | A fleet forgets which shores have joined | fixed | [10.41](10.41-a-fleet-forgets-who-has-joined.md) |
+| 10. The order of the log | A returning shore repeats an old revocation, which ends a newer token | fixed | [10.20](10.20-a-returning-shore-repeats-a-revocation.md) |
 | 11. Checked early, signed late | A promotion is signed after a confirmed pause | fixed | [11.1](11.1-an-order-is-signed-after-a-pause.md) |
 | 11. Checked early, signed late | A revoked token's waiting order is signed | fixed | [11.2](11.2-a-revoked-tokens-order-is-signed.md) |
 | 11. Checked early, signed late | A rollback is resent to the shore that hangs | fixed | [11.3](11.3-a-rollback-is-resent-to-the-shore-that-hangs.md) |
@@ -170,35 +192,36 @@ The files here whose names begin with a letter are about bugs from before that r
 | 11. Checked early, signed late | A busy shore starves a far shore's pause | fixed | [11.7](11.7-a-busy-shore-starves-a-far-one.md) |
 | 11. Checked early, signed late | A hold is taken that cannot be signed | fixed | [11.8](11.8-a-hold-is-taken-that-cannot-be-signed.md) |
 | 11. Checked early, signed late | A shore that is cut off cannot pause, and refuses late | partly fixed | [11.9](11.9-a-refusal-takes-13-seconds.md) |
-| 12. Stale state | One hello before a fade ends a restore | open |  |
-| 12. Stale state | A restored shore publishes by API before it meets a boat | open |  |
-| 12. Stale state | A restored shore on an empty etcd uses a number twice | open |  |
+| 11. Checked early, signed late | A queued promotion is signed after a confirmed pause | fixed | [11.50](11.50-a-queued-promotion-passes-a-pause.md) |
+| 12. Stale state | One hello before a fade ends a restore | fixed | [12.1](12.1-one-hello-ends-a-restore.md) |
+| 12. Stale state | A restored shore publishes by API before it meets a boat | fixed | [12.2](12.2-the-api-publishes-at-a-restored-shore.md) |
+| 12. Stale state | A restored shore on an empty etcd uses a number twice | fixed | [12.3](12.3-an-empty-etcd-ends-a-restore.md) |
 | 12. Stale state | A reused number hides a boat on a withdrawn model | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
-| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | open |  |
-| 12. Stale state | An export at a cut-off shore withdraws a release | open |  |
-| 12. Stale state | A stale first boat lets a rotation withdraw a release | open |  |
+| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | open | [303](../303-when-a-restore-has-caught-up.md) |
+| 12. Stale state | An export at a cut-off shore withdraws a release | fixed | [12.4](12.4-an-old-export-withdraws-a-release.md) |
+| 12. Stale state | A stale first boat lets a rotation withdraw a release | fixed | [12.5](12.5-a-stale-boat-ends-a-restore.md) |
 | 12. Stale state | An old copy of the fleet's folder can split the fleet | open |  |
 | 12. Stale state | A rotation voids what was confirmed after its export | open |  |
-| 12. Stale state | A refilled etcd forgets a pause | open |  |
-| 12. Stale state | A forced etcd cluster forgets a pause | open |  |
+| 12. Stale state | A refilled etcd forgets a pause | fixed | [12.6](12.6-a-refilled-etcd-forgets-a-pause.md) |
+| 12. Stale state | A forced etcd cluster forgets a pause | fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
 | 12. Stale state | A shore that starts before its disks are mounted can hide an order | open |  |
-| 12. Stale state | An etcd member on an old disk forgets what it agreed to | open |  |
-| 12. Stale state | A wait at a shore just cut off says done | open |  |
-| 12. Stale state | A wait misses a rollback while etcd is down | open |  |
-| 12. Stale state | A cut-off shore calls a rolled-back model published | open |  |
-| 12. Stale state | A repeated publish skips the second copy | open |  |
-| 12. Stale state | `backup` at a cut-off shore silently lacks confirmed releases | open |  |
+| 12. Stale state | An etcd member on an old disk forgets what it agreed to | partly fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
+| 12. Stale state | A wait at a shore just cut off says done | fixed | [12.8](12.8-a-wait-says-done-at-a-cut-off-shore.md) |
+| 12. Stale state | A wait misses a rollback while etcd is down | fixed | [12.9](12.9-a-wait-misses-a-rollback.md) |
+| 12. Stale state | A cut-off shore calls a rolled-back model published | fixed | [12.10](12.10-a-rolled-back-model-is-called-published.md) |
+| 12. Stale state | A repeated publish skips the second copy | fixed | [12.11](12.11-a-repeated-publish-skips-the-copy.md) |
+| 12. Stale state | `backup` at a cut-off shore silently lacks confirmed releases | fixed | [12.12](12.12-a-backup-at-a-cut-off-shore.md) |
 | 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
-| 13. A troubled shore | A thief's shore makes the true one stop judging | open |  |
+| 13. A troubled shore | A thief's shore makes the true one stop judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
-| 13. A troubled shore | Of two shores that were not set up together, one stops judging | open |  |
+| 13. A troubled shore | Of two shores that were not set up together, one stops judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A shore with a fast clock ends every hold | fixed | [13.2](13.2-a-fast-clock-ends-every-hold.md), [283](../283-one-clock-for-all-shores.md) |
 | 13. A troubled shore | A jump of shore's clock ends or lengthens holds | partly fixed | [283](../283-one-clock-for-all-shores.md) |
 | 13. A troubled shore | A follower's empty disk silently pauses the rollout | fixed | [13.3](13.3-a-followers-empty-disk-pauses-the-rollout.md) |
 | 13. A troubled shore | A new shore ends the first one's rollout | fixed | [13.4](13.4-a-new-shore-ends-a-rollout.md) |
 | 13. A troubled shore | New shores on an empty etcd never take orders | fixed | [13.5](13.5-new-shores-never-take-orders.md) |
-| 13. A troubled shore | A replaced shore never gets the model after 64 releases | open |  |
-| 13. A troubled shore | A shore with two empty places cannot start | open |  |
+| 13. A troubled shore | A replaced shore never gets the model after 64 releases | fixed | [19.10](19.10-a-replaced-shore-never-gets-the-model.md) |
+| 13. A troubled shore | A shore with two empty places cannot start | open | [322](../322-exit-0-means-both-places.md) |
 | 13. A troubled shore | A clock that was mended long ago ends a hold | partly fixed | [13.40](13.40-a-mended-clock-ends-later-holds.md) |
 | 13. A troubled shore | A stale shore undoes a restore's pause | fixed | [13.41](13.41-a-stale-shore-undoes-a-restore.md) |
 | 14. False all-clears | A rollback at another shore gives a false all clear | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
@@ -215,10 +238,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | An old report looks newer than it is | open |  |
 | 14. False all-clears | An expired certificate passes doctor | fixed | [14.9](14.9-an-expired-certificate-passes.md) |
 | 14. False all-clears | `stage` takes a fraction for a percentage | fixed | [14.10](14.10-stage-takes-a-fraction.md) |
-| 14. False all-clears | A lost race to publish says that shore lost a release | open |  |
-| 14. False all-clears | A repeated publish fails once its base is withdrawn | open |  |
+| 14. False all-clears | A lost race to publish says that shore lost a release | fixed | [12.14](12.14-a-lost-race-to-publish.md) |
+| 14. False all-clears | A repeated publish fails once its base is withdrawn | fixed | [12.15](12.15-a-repeat-needs-its-base.md) |
 | 14. False all-clears | An export calls a rolled-back delta corrupt | fixed | [14.11](14.11-a-cleared-delta-is-called-corrupt.md) |
-| 14. False all-clears | `doctor` passes commands that cannot run | open |  |
+| 14. False all-clears | `doctor` passes commands that cannot run | fixed | [14.44](14.44-doctor-passes-what-cannot-run.md) |
 | 14. False all-clears | A link far below its rate raises no alert | open |  |
 | 14. False all-clears | `doctor` can pass a fast radio that floods broadcasts | open |  |
 | 14. False all-clears | `rollout --wait` exits 0 for a rollout that was replaced | fixed | [14.12](14.12-a-wait-takes-another-rollout-for-its-own.md) |
@@ -229,30 +252,36 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | `rollout wait` denies a complete rollout once its entries are archived | fixed | [14.15](14.15-a-wait-forgets-an-archived-rollout.md) |
 | 14. False all-clears | A corrupt delta that `export` finds is neither logged nor repaired | fixed | [14.14](14.14-corruption-on-the-way-out.md) |
 | 14. False all-clears | The changelog does not name the fields that `status --json` lost | fixed |  |
-| 14. False all-clears | A dead etcd member raises no alert | open |  |
+| 14. False all-clears | A dead etcd member raises no alert | fixed | [13.8](13.8-a-dead-etcd-member.md) |
 | 14. False all-clears | Leaving a withdrawn version clears a boat of the next with its number | partly fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 14. False all-clears | A reused number unlists a boat that runs the withdrawn model | partly fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 14. False all-clears | A replacement shore drops a boat that has lost its label | open | [14.30](14.30-a-new-shore-drops-a-boat-that-lost-its-label.md) |
-| 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | open |  |
-| 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | open |  |
-| 15. The dashboard | A cut-off shore offers orders that cannot work | open |  |
-| 15. The dashboard | After a recall there is no button to roll back the fallback | open |  |
-| 15. The dashboard | A silent boat is called unhealthy | open |  |
-| 15. The dashboard | The question before a rollback does not name the track | open |  |
-| 15. The dashboard | Names are cut short, nobody can sign out, and several texts mislead | open |  |
+| 14. False all-clears | A boat that hears a list, but not the rollback, is cleared and then loads the version | fixed | [14.40](14.40-a-list-without-the-rollback-clears-a-boat.md) |
+| 14. False all-clears | A boat that never ran a track stays unreverted, and `hold --wait` fails on it | partly fixed | [14.41](14.41-a-boat-that-never-ran-a-track.md) |
+| 14. False all-clears | `rollout wait` denies a replaced rollout once its entries are archived | fixed | [14.42](14.42-an-archived-replaced-rollout-is-denied.md) |
+| 14. False all-clears | An upgraded shore denies a complete rollout that 0.2.0 had archived | limit | [14.43](14.43-an-old-snapshot-has-no-endings.md) |
+| 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | fixed | [15.1](15.1-a-cut-off-shore-hides-a-recall.md) |
+| 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | fixed | [15.2](15.2-an-old-pause-is-shown-as-live.md) |
+| 15. The dashboard | A cut-off shore offers orders that cannot work | fixed | [15.3](15.3-orders-that-cannot-work.md) |
+| 15. The dashboard | After a recall there is no button to roll back the fallback | fixed | [15.4](15.4-no-button-for-the-fallback.md) |
+| 15. The dashboard | A silent boat is called unhealthy | fixed | [15.5](15.5-a-silent-boat-is-called-unhealthy.md) |
+| 15. The dashboard | The question before a rollback does not name the track | fixed | [15.6](15.6-the-question-names-no-track.md) |
+| 15. The dashboard | Names are cut short, nobody can sign out, and several texts mislead | fixed | [15.7](15.7-small-faults-of-the-page.md) |
 | 16. Backups and bundles | An API backup cannot be restored after a root rotation | fixed | [16.1](16.1-an-api-backup-after-a-root-rotation.md) |
 | 16. Backups and bundles | A backup passes a corrupt audit file | fixed | [16.2](16.2-a-backup-passes-a-corrupt-audit-file.md) |
 | 16. Backups and bundles | A backup lacks the API's certificate | fixed | [16.3](16.3-a-backup-lacks-the-apis-certificate.md) |
 | 16. Backups and bundles | An island refuses a rollback bundle after a withdrawal | fixed | [21.4](21.4-a-withdrawal-refuses-a-carried-rollback.md) |
-| 16. Backups and bundles | An export lacks the deltas that an island needs | open |  |
-| 16. Backups and bundles | An order that one disk alone saved is lost with it | open |  |
-| 16. Backups and bundles | The loss of shore's data folder can lose a model | open |  |
-| 16. Backups and bundles | Damage beyond a model's parity loses it | open |  |
-| 16. Backups and bundles | A full second place saves only a few recalls | open |  |
-| 16. Backups and bundles | A refused new track leaves a signed bundle | open |  |
-| 16. Backups and bundles | A repeated enrol doubles the fleet | open |  |
+| 16. Backups and bundles | An export lacks the deltas that an island needs | fixed | [16.10](16.10-an-export-lacks-old-deltas.md) |
+| 16. Backups and bundles | An order that one disk alone saved is lost with it | fixed | [16.20](16.20-one-disk-confirms-an-order.md), [322](../322-exit-0-means-both-places.md) |
+| 16. Backups and bundles | The loss of shore's data folder can lose a model | fixed | [16.21](16.21-the-data-folder-has-the-only-base.md), [323](../323-models-in-the-second-place.md) |
+| 16. Backups and bundles | Damage beyond a model's parity loses it | fixed | [16.22](16.22-damage-beyond-the-parity.md) |
+| 16. Backups and bundles | A full second place saves only a few recalls | fixed | [16.23](16.23-entries-use-up-the-rollbacks-room.md) |
+| 16. Backups and bundles | A refused new track leaves a signed bundle | fixed | [16.46](16.46-a-refused-new-track-leaves-a-bundle.md) |
+| 16. Backups and bundles | A repeated enrol doubles the fleet | fixed | [16.11](16.11-a-repeated-enrol-doubles-the-fleet.md) |
 | 16. Backups and bundles | `backup` succeeds without the live model | fixed | [16.4](16.4-a-backup-without-the-live-model.md) |
 | 16. Backups and bundles | `backup` does not verify the backhaul's keys | fixed | [16.5](16.5-a-backup-passes-a-damaged-backhaul-key.md) |
+| 16. Backups and bundles | A backup silently lacks a file of the audit log, the model that most boats run, or a certificate | fixed | [16.12](16.12-a-backup-silently-lacks-three-things.md) |
+| 16. Backups and bundles | A backup by the API fails if the data folder is a mount point | fixed | [16.13](16.13-a-backup-fails-on-lost-and-found.md) |
 | 17. Security | A view token crashes shore with a duration | fixed | [17.1](17.1-a-view-token-crashes-shore.md) |
 | 17. Security | An API backup has the keys that lie in data | fixed | [17.2](17.2-an-api-backup-holds-keys.md) |
 | 17. Security | `publish` signs a private key in an archive or behind a link | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
@@ -260,8 +289,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | `--withdraw unstaged` spares other tracks | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
 | 17. Security | A thief's stages can hide a missing rollback from a digest | open |  |
 | 17. Security | Another user can take the radio's port, and a flood blocks the API | open |  |
-| 17. Security | A boat's text reaches notifications with its markup | open |  |
-| 17. Security | Any user of shore's computer can read the dashboard | open |  |
+| 17. Security | A boat's text reaches notifications with its markup | fixed | [17.41](17.41-a-boats-markup-reaches-notifications.md) |
+| 17. Security | Any user of shore's computer can read the dashboard | fixed | [17.42](17.42-any-local-user-reads-the-dashboard.md) |
 | 17. Security | Endless pings starve a holder's neighbours under a cap | open |  |
 | 17. Security | A made-up crowd delays a backlog by hours | open |  |
 | 17. Security | Made-up names delay reports and recalls | open |  |
@@ -272,7 +301,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | Four stalled downloads shut a token out of publishing for as long as their sockets live | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | A steady download at 8 kB/s is cut off, so `publish` fails | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | `publish` takes Driftnet's own program for a private key | fixed | [17.5](17.5-publish-takes-its-own-program-for-a-key.md) |
-| 17. Security | `publish` signs a key in some rare archives | open | [17.30](17.30-publish-signs-a-key-in-unusual-archives.md) |
+| 17. Security | `publish` signs a key in some rare archives | partly fixed | [17.30](17.30-publish-signs-a-key-in-unusual-archives.md) |
+| 17. Security | Root's `backup` copies any file through a link that is named like a rollout key | fixed | [17.40](17.40-a-backup-follows-a-link-to-any-file.md) |
 | 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
 | 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
 | 18. `fit` and `publish` | `fit` measures its error against the base | fixed | [18.3](18.3-the-error-is-measured-against-the-base.md) |
@@ -283,60 +313,61 @@ The files here whose names begin with a letter are about bugs from before that r
 | 18. `fit` and `publish` | A lost reply lets rolled-back weights return unasked | fixed | [18.11](18.11-a-lost-reply-forgets-the-files.md) |
 | 18. `fit` and `publish` | A complex tensor stops fit and publish | fixed | [18.8](18.8-a-complex-tensor-stops-fit.md) |
 | 18. `fit` and `publish` | `publish` signs infinite weights, and some files that are cut short | partly fixed | [18.10](18.10-infinite-big-endian-and-tflite.md) |
-| 18. `fit` and `publish` | `publish` misses a fitted model's wrong base | open |  |
-| 18. `fit` and `publish` | Rolled-back weights return unasked at another shore, or after `data/` is lost | open |  |
-| 18. `fit` and `publish` | `publish` signs weights that are all NaN in quantised GGUF and three kinds of PyTorch file | open |  |
+| 18. `fit` and `publish` | `publish` misses a fitted model's wrong base | fixed | [18.13](18.13-a-wrong-base-within-the-budget.md) |
+| 18. `fit` and `publish` | Rolled-back weights return unasked at another shore, or after `data/` is lost | fixed | [18.12](18.12-the-list-of-files-lives-in-one-place.md) |
+| 18. `fit` and `publish` | `publish` signs weights that are all NaN in quantised GGUF and three kinds of PyTorch file | fixed | [18.9](18.9-nan-in-quantised-and-pytorch-files.md) |
 | 18. `fit` and `publish` | A sound model with a few infinite bounds is refused | fixed | [18.14](18.14-open-bounds-are-taken-for-divergence.md) |
-| 19. The backhaul | A rollback never reaches a gateway whose link fades | open |  |
-| 19. The backhaul | A rollback waits behind forgotten manifests | open |  |
-| 19. The backhaul | An island behind a gateway never catches up | open |  |
-| 19. The backhaul | A label's release is forgotten while it is current | open |  |
-| 19. The backhaul | A gateway throws away all that it is sent | open |  |
-| 19. The backhaul | A gateway whose link fades gets no chunk | open |  |
-| 19. The backhaul | A restart throws away a half-fetched model | open |  |
-| 19. The backhaul | A shore that hears only a gateway signs no stage | open |  |
-| 19. The backhaul | `publish` refuses a large delta on links | open |  |
-| 20. Stalls and the cap | Some random fleets settle late | open |  |
+| 19. The backhaul | A rollback never reaches a gateway whose link fades | fixed | [19.1](19.1-a-rollback-never-reaches-a-fading-gateway.md) |
+| 19. The backhaul | A rollback waits behind forgotten manifests | fixed | [19.2](19.2-a-rollback-waits-behind-manifests.md) |
+| 19. The backhaul | An island behind a gateway never catches up | fixed | [19.3](19.3-an-island-never-catches-up.md) |
+| 19. The backhaul | A label's release is forgotten while it is current | fixed | [19.4](19.4-a-labels-release-is-forgotten.md) |
+| 19. The backhaul | A gateway throws away all that it is sent | fixed | [19.5](19.5-a-gateway-throws-away-its-pieces.md) |
+| 19. The backhaul | A gateway whose link fades gets no chunk | fixed | [19.6](19.6-a-fading-gateway-gets-no-chunk.md) |
+| 19. The backhaul | A restart throws away a half-fetched model | fixed | [19.7](19.7-a-restart-throws-away-a-half-fetched-model.md) |
+| 19. The backhaul | A shore that hears only a gateway signs no stage | fixed | [19.8](19.8-a-shore-with-only-a-gateway-signs-no-stage.md) |
+| 19. The backhaul | `publish` refuses a large delta on links | fixed | [19.9](19.9-publish-refuses-a-large-delta.md) |
+| 20. Stalls and the cap | Some random fleets settle late | open | [20.1](20.1-late-fleets-traced.md) |
 | 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | open |  |
 | 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | open |  |
-| 20. Stalls and the cap | Long delays of frames stall a channel | open |  |
+| 20. Stalls and the cap | Long delays of frames stall a channel | open | [20.4](20.4-a-far-slower-channel-collapses.md) |
 | 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | open |  |
-| 20. Stalls and the cap | Many canaries' reports break the cap | open |  |
+| 20. Stalls and the cap | Many canaries' reports break the cap | fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
 | 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | open |  |
-| 20. Stalls and the cap | A few random fleets break the cap | open |  |
-| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | open |  |
-| 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | open |  |
-| 20. Stalls and the cap | A daemon was once killed by an unknown sender | open |  |
+| 20. Stalls and the cap | A few random fleets break the cap | partly fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | partly fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | partly fixed | [20.30](20.30-race-called-a-miss-met.md) |
+| 20. Stalls and the cap | A daemon was once killed by an unknown sender | partly fixed | [20.31](20.31-the-supervisor-killed-by-number.md) |
 | 20. Stalls and the cap | Three failures under load have no explanation | open |  |
 | 20. Stalls and the cap | The outside check fails some random runs, and no real radio has been tried | open |  |
 | 20. Stalls and the cap | A small release falls behind a large one | partly fixed | [20.20](20.20-a-small-release-falls-behind-a-large-one.md) |
-| 21. Rotations | An upload that crosses a rotation is called published, and does not exist | open |  |
-| 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | open |  |
+| 20. Stalls and the cap | Caps that differ cripple a delivery | partly fixed | [20.32](20.32-caps-that-differ.md) |
+| 21. Rotations | An upload that crosses a rotation is called published, and does not exist | fixed | [21.10](21.10-an-upload-crosses-a-rotation.md) |
+| 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 21. Rotations | A confirmed rollback at a cut-off shore lapses, though the audit log has it | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 21. Rotations | Two fleets that were made with one HSM key take each other's records | open |  |
 | 21. Rotations | The runbook's steps make a thief's version number permanent, so the fleet can never publish again | fixed | [21.2](21.2-a-rotation-keeps-a-thiefs-number.md) |
 | 21. Rotations | After the steps for a stolen `fleet/`, the stolen copy still gets every new model | fixed | [21.7](21.7-the-authorities-outlive-a-theft.md) |
-| 21. Rotations | A gateway whose clock is at 1970 hears no rollback | open |  |
+| 21. Rotations | A gateway whose clock is at 1970 hears no rollback | fixed | [19.11](19.11-a-gateway-at-1970-hears-no-rollback.md) |
 | 21. Rotations | A refused `new-shore --name` makes the next replacement shore unable to start | fixed | [21.9](21.9-a-refused-new-shore-leaves-its-name.md) |
 | 21. Rotations | A rotation voids a stage that was in the export, and it cannot be signed again | fixed | [21.5](21.5-a-rotation-voids-stages-silently.md) |
 | 21. Rotations | A spoilt file of a retired key blocks `rollback`, and shore's start | fixed | [21.8](21.8-a-spoilt-retired-key-blocks-rollbacks.md) |
-| 21. Rotations | A restored shore says nothing of a withdrawal, and drops the boat that still runs that version | open |  |
-| 21. Rotations | After a rotation of the rollout key, an older order ends a confirmed hold | open |  |
+| 21. Rotations | A restored shore says nothing of a withdrawal, and drops the boat that still runs that version | partly fixed | [12.13](12.13-a-restored-shore-misses-a-withdrawal.md) |
+| 21. Rotations | After a rotation of the rollout key, an older order ends a confirmed hold | fixed | [21.12](21.12-an-older-order-ends-a-hold.md) |
 | 21. Rotations | A rotation silently erases a confirmed rollback, and boats run the same version and bytes again | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 21. Rotations | Once a label has changed, `import` refuses every bundle from before the change, rollbacks too | fixed | [21.3](21.3-a-changed-label-refuses-older-bundles.md) |
-| 21. Rotations | One withdrawn delta makes `import` refuse an island's whole export, with its rollback | open |  |
-| 21. Rotations | A failed `publish` counts as withdrawn after a rotation | open | [21.20](21.20-a-failed-publish-counts-as-withdrawn.md) |
-| 21. Rotations | A release that was signed offline after a rotation's export can run again after its rollback | open | [21.31](21.31-an-offline-release-frees-its-number.md) |
-| 21. Rotations | `--withdraw unstaged` erases a rollback that came after the export | open | [21.32](21.32-a-rollback-after-the-export-is-erased.md) |
-| 21. Rotations | A gateway goes on reporting to a revoked shore | open | [21.34](21.34-a-gateway-reports-to-a-revoked-shore.md) |
-| 21. Rotations | A rotation silently undoes rules that were staged after its export | open | [21.35](21.35-a-rotation-drops-a-watched-metric.md) |
-| 21. Rotations | A spoilt copy of the new rollout key is noticed only after the rotation | open | [21.36](21.36-a-spoilt-new-rollout-key-blocks-rollbacks.md) |
-| 21. Rotations | A discarded draft hides rolled-back bytes with its number | open | [21.37](21.37-a-draft-hides-rolled-back-bytes.md) |
+| 21. Rotations | One withdrawn delta makes `import` refuse an island's whole export, with its rollback | fixed | [21.13](21.13-a-withdrawn-delta-blocks-an-import.md) |
+| 21. Rotations | A failed `publish` counts as withdrawn after a rotation | fixed | [21.20](21.20-a-failed-publish-counts-as-withdrawn.md) |
+| 21. Rotations | A release that was signed offline after a rotation's export can run again after its rollback | fixed | [21.31](21.31-an-offline-release-frees-its-number.md) |
+| 21. Rotations | `--withdraw unstaged` erases a rollback that came after the export | fixed | [21.32](21.32-a-rollback-after-the-export-is-erased.md) |
+| 21. Rotations | A gateway goes on reporting to a revoked shore | fixed | [21.34](21.34-a-gateway-reports-to-a-revoked-shore.md) |
+| 21. Rotations | A rotation silently undoes rules that were staged after its export | fixed | [21.35](21.35-a-rotation-drops-a-watched-metric.md) |
+| 21. Rotations | A spoilt copy of the new rollout key is noticed only after the rotation | fixed | [21.36](21.36-a-spoilt-new-rollout-key-blocks-rollbacks.md) |
+| 21. Rotations | A discarded draft hides rolled-back bytes with its number | fixed | [21.37](21.37-a-draft-hides-rolled-back-bytes.md) |
 | 21. Rotations | `rotate root release` replaces a track's outside key whose file was moved | open | [21.38](21.38-a-tracks-outside-key-becomes-a-file.md) |
-| 21. Rotations | A skipped number makes `rotate` refuse a complete export | open | [21.40](21.40-a-skipped-number-blocks-a-rotation.md) |
-| 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | open |  |
-| 22. The API under strain | One token's pollers shut out another token's rollback from the same address | open |  |
+| 21. Rotations | A skipped number makes `rotate` refuse a complete export | fixed | [21.40](21.40-a-skipped-number-blocks-a-rotation.md) |
+| 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | fixed | [22.1](22.1-a-slow-upload-is-cleared-away.md) |
+| 22. The API under strain | One token's pollers shut out another token's rollback from the same address | fixed | [22.2](22.2-pollers-shut-out-a-rollback.md) |
 | 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |
 | 23. Limits | A boat loads a rolled-back fallback while the only station that knows is in a long fade | limit |  |
 | 23. Limits | A detector that obeys no command keeps its model | limit |  |

@@ -1,27 +1,16 @@
 """Withdrawing a key loses something that should outlast it, or leaves something that should go with it."""
 
-from harness.commands import must, office, run, stage_for_all, try_publish
+from harness.commands import must, office, run
 from harness.fleets import fleet
-from harness.models import current, model
+from harness.models import model
 from harness.network import shell
-from harness.outcome import demand, slow, until
+from harness.outcome import demand, slow
 from harness.setting import CONTROL, FLEET, TOP
 
 
 def export_records():
     must("export", TOP / "records", "--records-only")
     return TOP / "records"
-
-
-def roll_out(version, tag, *words):
-    stage_for_all(version, *words)
-    assert until(lambda: current("auk") == tag, 60), f"auk did not take version {version}"
-
-
-def demand_a_question_about(bad, key):
-    done = try_publish(bad, key=key)
-    assert done.code == 0 or "very bytes" in done.text, f"`publish` failed for another reason: {done}"
-    demand(done.code, "`publish` asks" if done.code else f"signed unasked as version {done.json['version']}")
 
 
 @slow

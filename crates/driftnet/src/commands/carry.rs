@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Status};
-use driftnet_release::{RecordId, Release, Stage, Version, join};
+use driftnet_release::{RecordId, Release, Stage, Trust, Version, join};
 use driftnet_shore::{FleetView, Watch};
 use serde_json::json;
 
@@ -35,6 +35,9 @@ pub struct Import {
     /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet, or a stage that shore signed
     #[arg(long)]
     withdraw: bool,
+    /// Go ahead even if it withdraws more than `rotate --withdraw` named, because its export lacked a release
+    #[arg(long, requires = "withdraw")]
+    withdraw_unnamed: bool,
     #[command(flatten)]
     pub(super) station: ClientArgs,
 }
@@ -53,6 +56,7 @@ impl Import {
         let before = station.outlines()?;
         let (epoch, from_the_root) = (before.trust().epoch(), roots_records(&before));
         let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
+        let known: Vec<_> = before.releases().cloned().collect();
         let file = rereadable(&self.file)?;
         // This also reads all of the file, so that a damaged one has no effect at all.
         let Inspected { ledgers: after, published, has_deltas, is_from_a_station } =
@@ -73,6 +77,9 @@ impl Import {
              if that is intended, add --withdraw",
             versions(&withdrawn)
         );
+        if !is_from_a_station && !self.withdraw_unnamed {
+            ensure_only_the_named_go(&known, &withdrawn, after.trust())?;
+        }
         let rotates = after.trust().epoch() != epoch;
         if rotates && !is_from_a_station {
             ensure_shore_can_sign(&station.about()?, &after)?;
@@ -151,6 +158,19 @@ impl Import {
 
 fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {
     ledgers.main().roots_records().into_iter().map(|record| record.id).collect()
+}
+
+/// If a rotation names releases to withdraw, `--withdraw` was given for those, and says nothing about any other.
+fn ensure_only_the_named_go(known: &[Release], withdrawn: &[&Release], trust: &Trust) -> Result<()> {
+    let is_named = |it: &Release| !trust.upholds_release(it) && trust.has_withdrawn(it.track(), it.version);
+    let unnamed: Vec<_> = withdrawn.iter().copied().filter(|it| !is_named(it)).collect();
+    ensure!(
+        unnamed.is_empty() || !known.iter().any(is_named),
+        "a rotation in it would also withdraw version {}, which was not in its export; if that is intended, add \
+         --withdraw-unnamed, and publish again any of them that is yours",
+        versions(&unnamed)
+    );
+    Ok(())
 }
 
 /// A rotation cannot be undone, and a shore without its rollout key can recall nothing.

@@ -204,7 +204,7 @@ mod tests {
                 unshare.status().is_ok_and(|status| status.success())
             };
             if !passes(&["sh", "-c", "echo 9 > /proc/sys/kernel/ns_last_pid"]) {
-                return eprintln!("skipped: process numbers cannot be chosen here");
+                return crate::warn("skipped: process numbers cannot be chosen here");
             }
             let (program, test) = (env::current_exe().unwrap(), thread::current());
             return assert!(passes(&[program.to_str().unwrap(), "--exact", test.name().unwrap()]));

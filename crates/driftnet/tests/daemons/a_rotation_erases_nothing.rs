@@ -64,6 +64,25 @@ fn even_if_the_release_came_after_the_export() {
 }
 
 #[test]
+fn withdrawing_a_thiefs_release_is_no_consent_to_lose_a_later_one() {
+    for is_rolled_back in [false, true] {
+        let harbour = shore_alone();
+        harbour.publish(2);
+        if is_rolled_back {
+            harbour.at_shore("rollback 2");
+        }
+        harbour.at_shore("export records --records-only");
+        harbour.publish(3);
+        harbour.ok(&format!("{ROTATE} release --withdraw 2"));
+        let import = "import fleet/amendments --withdraw";
+        harbour.refused(&format!("{import} {SHORE}"), &["version 3", "--withdraw-unnamed"]);
+        assert_eq!(harbour.status("shore")["releases"][0]["version"], 3);
+        harbour.at_shore(&format!("{import} --withdraw-unnamed"));
+        assert_eq!(harbour.status("shore")["releases"][0]["version"], 1);
+    }
+}
+
+#[test]
 fn a_rollback_is_not_confirmed_while_a_later_release_has_its_number() {
     let harbour = shore_alone();
     harbour.publish(2);
