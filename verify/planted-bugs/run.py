@@ -45,6 +45,18 @@ def fits(bug: dict[str, str]) -> bool:
     return file.exists() and file.read_text().count(bug["sound"]) == 1
 
 
+def has_its_test(bug: dict[str, str]) -> bool:
+    """Looks for the function in the module that the test's name gives, and builds nothing."""
+    target, *modules, function = bug["test"].split("::")
+    if target.startswith("driftnet-"):
+        parts = [target.removeprefix("driftnet-"), "src", *(it for it in modules if it != "tests")]
+    else:
+        parts = ["*", "tests", target, *modules]
+    crates, module = HERE.parents[1] / "crates", "/".join(parts)
+    files = [*crates.glob(f"{module}.rs"), *crates.glob(f"{module}/*.rs")]
+    return any(f"fn {function}(" in file.read_text() for file in files)
+
+
 def is_caught(copy, name, bug, seeds):
     file = copy / "crates" / bug["file"]
     sound = file.read_text()
@@ -60,12 +72,14 @@ def main():
     bugs = tomllib.loads((HERE / "bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--swarm", type=int, default=0, metavar="SEEDS")
-    parser.add_argument("--dry-run", action="store_true", help="only check that each bug still fits the code")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each bug and its test still fit")
     parser.add_argument("names", nargs="*", metavar="NAME")
     options = parser.parse_args()
     chosen = {name: bugs[name] for name in options.names or bugs}
     if stale := [name for name, bug in chosen.items() if not fits(bug)]:
         sys.exit(f"These bugs no longer fit the code; bring bugs.toml up to date: {', '.join(stale)}")
+    if untested := [name for name, bug in chosen.items() if not has_its_test(bug)]:
+        sys.exit(f"These bugs name a test that does not exist: {', '.join(untested)}")
     if options.dry_run:
         return 0
     with tempfile.TemporaryDirectory() as scratch:
