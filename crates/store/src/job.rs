@@ -276,6 +276,9 @@ pub enum JobError {
     /// A save did not reach both copies of the log.
     #[error("{1}")]
     Unsaved(Fate, std::io::Error),
+    /// A full second place has synced all that was added, except for holds, and has removed nothing.
+    #[error("{0}")]
+    OnlyAdded(std::io::Error),
     /// The disk or the computer failed, which says nothing against the bytes.
     #[error(transparent)]
     Disk(#[from] std::io::Error),

@@ -18,8 +18,8 @@ use driftnet_release::{BoatId, Content, Record, TrackName, Trust, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, check_format,
-    durable::{Drafts, file_len, or_later, tidy},
+    Disk, JobError, check_format,
+    durable::{Drafts, file_len, tidy},
     log::{frame, scan},
     versions::twice,
     watched::is_shortage,
@@ -149,7 +149,7 @@ impl Second {
         charter: &Bytes,
         change: &SecondChange,
         found: &mut Option<Vec<Kept>>,
-    ) -> io::Result<()> {
+    ) -> Result<(), JobError> {
         let state = &mut *self.state.lock().expect("no job panics");
         // A hold's entry may be wanted again before its removal has succeeded.
         change.add.iter().filter(|it| it.is_of_a_hold()).for_each(|it| _ = state.spent.remove(&encode(it)));
@@ -171,16 +171,35 @@ impl Second {
         }
         let is_sound = state.failed_reads == 0 && !file.is_empty();
         if is_sound && held.iter().all(|entry| state.synced.contains(entry) && state.wanted.contains(entry)) {
-            return self.append(state, &held, end, file.len() as u64);
+            return Ok(self.append(state, &held, end, file.len() as u64)?);
         }
-        // On a full disk, the reserve still takes what is new. A hold changes often, and would use up the rollbacks' room.
-        self.rewrite(state).inspect_err(|_| {
-            if is_sound {
-                let is_a_hold = |entry: &&Bytes| matches!(postcard::from_bytes(entry), Ok(Kept::Hold(..)));
-                let left_out = state.wanted.iter().filter(is_a_hold).chain(&held).cloned().collect();
-                or_later(self.append(state, &left_out, end, file.len() as u64));
-            }
-        })
+        if let Err(error) = self.replace(state) {
+            return if is_sound { self.save_in_place(state, &file, error) } else { Err(error.into()) };
+        }
+        // Until the folder is synced, a power cut may bring the old file back.
+        state.synced.clear();
+        self.disk.sync(Path::new(""))?;
+        (state.synced, state.spent) = (state.wanted.clone(), BTreeSet::new());
+        Ok(())
+    }
+
+    /// For a file that `error` kept from being replaced. On a full disk, its reserve still takes what is new.
+    fn save_in_place(&self, state: &mut State, file: &Bytes, error: io::Error) -> Result<(), JobError> {
+        let (path, (held, end)) = (Path::new(SECOND_RECORDS), scan(file));
+        // A hold changes often, and would use up the rollbacks' room.
+        let is_a_hold = |entry: &&Bytes| matches!(postcard::from_bytes(entry), Ok(Kept::Hold(..)));
+        let left_out = state.wanted.iter().filter(is_a_hold).chain(&held).cloned().collect();
+        let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        if self.append(state, &left_out, end, file.len() as u64).is_err() || !is_full {
+            return Err(error.into());
+        }
+        if held.iter().any(|entry| !state.synced.contains(entry)) {
+            // These are the bytes that it has, so a write that is cut short changes nothing.
+            self.disk.write(path, 0, &file.slice(..file.len().min(end as usize)))?;
+            [path, Path::new("")].into_iter().try_for_each(|it| self.disk.sync(it))?;
+            state.synced.extend(held);
+        }
+        if state.synced == state.wanted { Ok(()) } else { Err(JobError::OnlyAdded(error)) }
     }
 
     fn read(&self, state: &mut State) -> io::Result<Bytes> {
@@ -228,7 +247,7 @@ impl Second {
         result
     }
 
-    fn rewrite(&self, state: &mut State) -> io::Result<()> {
+    fn replace(&self, state: &State) -> io::Result<()> {
         let (disk, path) = (&*self.disk, Path::new(SECOND_RECORDS));
         let framed = state.wanted.iter().flat_map(|entry| frame(entry));
         let bytes: Bytes = framed.chain(zeros(2 * state.reserve())).collect();
@@ -238,12 +257,7 @@ impl Second {
             disk.write(draft, 0, &bytes)?;
             disk.sync(draft)?;
             disk.rename(draft, path)
-        })?;
-        // Until the folder is synced, a power cut may bring the old file back.
-        state.synced.clear();
-        disk.sync(Path::new(""))?;
-        (state.synced, state.spent) = (state.wanted.clone(), BTreeSet::new());
-        Ok(())
+        })
     }
 }
 

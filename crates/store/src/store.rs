@@ -279,7 +279,7 @@ impl Store {
             Job::SaveSecond(change) => {
                 let (second, mut found) = (self.second.as_ref().expect("the store has one"), None);
                 let result = second.save(&self.charter, &change, &mut found);
-                Done::SaveSecond(found, result.map_err(Into::into))
+                Done::SaveSecond(found, result)
             }
         }
     }

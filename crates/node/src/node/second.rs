@@ -204,11 +204,11 @@ impl Node {
         second.unsynced.retain(|entry| !entry.is_of_a_hold());
         second.check_at = self.link.now
             + if result.is_ok() { timers::SECOND_PLACE_INTERVAL } else { timers::SECOND_PLACE_RETRY };
+        if matches!(result, Ok(()) | Err(JobError::OnlyAdded(_))) {
+            second.synced.extend(second.unsynced.drain(..));
+        }
         match result {
-            Ok(()) => {
-                second.synced.extend(second.unsynced.drain(..));
-                second.error = None;
-            }
+            Ok(()) => second.error = None,
             Err(error) => self.note_second_error(error.to_string()),
         }
         self.review_second();
