@@ -151,16 +151,28 @@ impl Node {
         let release = *due.min_by_key(|release| self.is_whole(release))?;
         let ledger = self.ledger_of(release.track());
         let kept = self.track(release.track()).in_reserve(ledger);
-        // Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not.
-        let in_demand = ledger.in_demand(self.retention.deltas);
-        let may_go = kept.iter().rev().filter(|it| in_demand.contains(&release) && !in_demand.contains(it));
+        let is_in_demand = ledger.in_demand(self.retention.deltas).contains(&release);
         Some(SpareDelta {
             release: release.clone(),
             lacking: self.table.lacking(release),
             newest: ledger.releases()[0].version,
-            may_go: may_go.copied().cloned().collect(),
+            may_go: if is_in_demand { self.spares_that_may_go() } else { Vec::new() },
             kept: kept.into_iter().cloned().collect(),
         })
+    }
+
+    /// Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not. The tracks
+    /// share the place, and the copy that is furthest behind its track's newest goes first.
+    fn spares_that_may_go(&self) -> Vec<Release> {
+        let mut old = Vec::new();
+        for (track, ledger) in self.tracks_with_ledgers() {
+            let in_demand = ledger.in_demand(self.retention.deltas);
+            old.extend(
+                track.in_reserve(ledger).into_iter().enumerate().filter(|(_, it)| !in_demand.contains(it)),
+            );
+        }
+        old.sort_by_key(|&(behind, _)| behind);
+        old.into_iter().rev().map(|(_, release)| release.clone()).collect()
     }
 
     pub(super) fn handle_audit_spared(&mut self, result: Result<(), JobError>) {
