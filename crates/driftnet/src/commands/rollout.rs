@@ -122,20 +122,20 @@ impl Rollout {
         }
         let aborts = matches!(self.action, Some(Action::Abort));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_ORDER_TIMEOUT)));
-        let (fleet, text) = self.order(&shore, version)?;
+        let (fleet, synced, text) = self.order(&shore, version)?;
         if aborts {
-            warn_unless_shared(&shore);
+            warn_unless_shared(&shore, &synced);
         }
-        if waits {
+        if waits && synced.is_ok() {
             return wait(&shore, version, Some(&fleet), timeout, format)
                 .context(Unfinished("shore has taken the order, but the waiting has failed".into()));
         }
-        format.tell(json!({ "version": version, "rollout": fleet.rollout }), text)?;
+        synced.and(format.tell(json!({ "version": version, "rollout": fleet.rollout }), text))?;
         Ok(ExitCode::SUCCESS)
     }
 
-    /// Returns the fleet after the order, and what to tell the operator.
-    fn order(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
+    /// Returns the fleet after the order, whether every place has synced it, and what to tell the operator.
+    fn order(self, shore: &Client, version: Version) -> Result<(FleetView, Result<()>, String)> {
         let (order, outcome) = match self.action {
             Some(Action::Wait) => unreachable!("waiting orders nothing"),
             Some(Action::Pause) => (Order::Pause(version), "is paused"),
@@ -145,11 +145,12 @@ impl Rollout {
                 let reverts = Reverts::foresee(version, &shore.outline()?, shore);
                 let text =
                     format!("The rollout of version {version} is over, and the version is rolled back.");
-                return Ok((shore.order(Order::Abort(version))?, format!("{text} {reverts}")));
+                let (fleet, synced) = shore.put_in_force(Order::Abort(version))?;
+                return Ok((fleet, synced, format!("{text} {reverts}")));
             }
             None => return self.begin(shore, version),
         };
-        let fleet = shore.order(order)?;
+        let (fleet, synced) = shore.put_in_force(order)?;
         let is_accepted = matches!(self.action, Some(Action::Promote)) && fleet.rollout.is_none();
         let (outcome, held) = match is_accepted {
             true => ("is complete", held_back::now(&fleet, version)),
@@ -158,18 +159,19 @@ impl Rollout {
         let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));
         Ok((
             fleet,
+            synced,
             format!("The rollout of version {version} {outcome}.{}{held}", taken_in.unwrap_or_default()),
         ))
     }
 
-    fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
+    fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, Result<()>, String)> {
         let plan = self.plan.parse(version, shore)?;
         let no_route = match self.station.is_remote() {
             true => shore.about()?.no_route,
             false => self.station.config()?.notify.check().err().map(|error| error.to_string()),
         };
         let before = if plan.picks.labels.is_everyone() { None } else { shore.status()?.fleet };
-        let fleet = shore.order(Order::Begin(version, plan.clone()))?;
+        let (fleet, synced) = shore.put_in_force(Order::Begin(version, plan.clone()))?;
         if let Some(ended) = before.and_then(|fleet| fleet.rollout).filter(|it| it.version != version) {
             warn(format_args!(
                 "Warning: this ends the rollout of version {}, whatever its labels. A track has one rollout at a time.",
@@ -195,7 +197,7 @@ impl Rollout {
             about_the_last_stage(&fleet, version, &plan),
             fleet.track.flag()
         );
-        Ok((fleet, text))
+        Ok((fleet, synced, text))
     }
 }
 

@@ -29,6 +29,8 @@ use crate::{
 
 /// This many names are enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
+const NEITHER_SYNCED_NOR_SHARED: &str = "Warning: the rollback is in force here, but no other station has said that it has it. \
+    This one goes on sending it. If it is lost here first, give the rollback again.";
 
 #[derive(Args)]
 pub struct Stage {
@@ -66,7 +68,7 @@ impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
         let shore = self.station.client()?;
         let staging = self.staging.parse(Version(self.version), &shore)?;
-        let fleet = shore.order(Order::Stage(staging.clone()))?;
+        let (fleet, synced) = shore.put_in_force(Order::Stage(staging.clone()))?;
         let Staging { version, percent, watch, .. } = staging;
         warn_of_weak_evidence(&fleet, shore.track(), version, percent, &watch);
         let taken_in = taken_in(&fleet, version);
@@ -80,7 +82,7 @@ impl Stage {
             false => "the boats that run its track",
         };
         let staged = Staged { version, percent, among, boats: included.map(|boat| boat.name).collect() };
-        format.tell(&staged, format_args!("{staged}{taken_in}"))
+        synced.and(format.tell(&staged, format_args!("{staged}{taken_in}")))
     }
 }
 
@@ -128,23 +130,28 @@ impl Rollback {
         let is_repeat_at_shore = self.destination.is_station()
             && signed.as_ref().is_some_and(|it| ledger.record(it.id.into()).is_some())
             && station.status().is_ok_and(|it| it.fleet.is_some());
-        if let Some(signed) = signed.filter(|_| !is_repeat_at_shore) {
+        let synced = if let Some(signed) = signed.filter(|_| !is_repeat_at_shore) {
             let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
             bundle.record(&signed)?;
             let bundle = bundle.finish()?;
-            self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
+            self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))
         } else {
             ensure!(
                 self.destination.is_station(),
                 "only shore can use its rollout key, so --out needs --key"
             );
-            station.order(Order::Abort(version))?;
+            station.order(Order::Abort(version)).map(drop)
+        };
+        if synced.as_ref().is_err_and(|error| !Client::is_unsynced(error)) {
+            return synced;
         }
         if self.destination.is_station() {
-            warn_unless_shared(&station);
+            warn_unless_shared(&station, &synced);
         }
         let track = words::of_track(station.track());
-        format.tell(&reverts, format_args!("Signed the rollback of version {version}{track}. {reverts}"))
+        synced.and(
+            format.tell(&reverts, format_args!("Signed the rollback of version {version}{track}. {reverts}")),
+        )
     }
 
     /// The key to sign with in this command, which works the same at shore and on an island. With `None`, shore must sign.
@@ -161,8 +168,8 @@ impl Rollback {
     }
 }
 
-pub fn warn_unless_shared(station: &Client) {
+pub fn warn_unless_shared(station: &Client, synced: &Result<()>) {
     if !station.is_soon_in_step() {
-        warn(NOT_SHARED);
+        warn(if synced.is_ok() { NOT_SHARED } else { NEITHER_SYNCED_NOR_SHARED });
     }
 }

@@ -166,6 +166,25 @@ impl Client {
         Ok(fleet)
     }
 
+    /// Like [`Self::order`], but an order that is in force is no failure, so that the operator is told what it does.
+    /// The inner result says whether every place has synced it, and the command must end with that.
+    pub fn put_in_force(&self, order: Order) -> Result<(FleetView, Result<()>)> {
+        match self.order(order) {
+            Err(error) if Self::is_unsynced(&error) => {
+                match self.with_patience(Patience::None).status().ok().and_then(|it| it.fleet) {
+                    Some(fleet) => Ok((fleet, Err(error))),
+                    None => Err(error),
+                }
+            }
+            answer => Ok((answer?, Ok(()))),
+        }
+    }
+
+    /// Whether the request that failed so is in force all the same.
+    pub fn is_unsynced(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Unconfirmed::Unsynced(_)))
+    }
+
     pub fn tokens(&self) -> Result<Vec<Token>> {
         let Reply::Tokens(tokens) = self.ask(Request::Tokens)? else { bail!(MISMATCH) };
         Ok(tokens)
