@@ -79,15 +79,32 @@ fn a_rollback_overtakes_a_backlog_of_manifests() {
     assert!(heard("gate") - heard("shore") < 5.0, "{} s", heard("gate") - heard("shore"));
 }
 
-#[test]
-fn forgotten_manifests_do_not_fill_each_connection() {
+fn after_a_long_history(then: &str, limit: &str, running: u32) -> Run {
     // The forty that are forgotten would take twice as long as a connection lasts.
     let publish = |version| {
         let delta = if version < 42 { "2MB" } else { "2kB" };
         format!("{{ after = '1s', do = 'publish', version = {version}, base = 1, delta = '{delta}' }},")
     };
-    let events = format!("{CUT}{}{}{HEAL}", (2..=105).map(publish).collect::<String>(), stage(105));
-    play(NEAR, "links", "rate = '32kbps', fades = { up = '20s', down = '10s' }", &events, "10m", 105);
+    let events = format!("{CUT}{}{}{HEAL}{then}", (2..=105).map(publish).collect::<String>(), stage(105));
+    play(NEAR, "links", "rate = '32kbps', fades = { up = '20s', down = '10s' }", &events, limit, running)
+}
+
+#[test]
+fn forgotten_manifests_do_not_fill_each_connection() {
+    after_a_long_history("", "10m", 105);
+}
+
+#[test]
+fn twelve_rollbacks_that_are_given_in_a_fade_arrive_within_three_connections() {
+    // The link fades from 620 s to 630 s.
+    let rollback = |version| format!("{{ at = '622s', do = 'rollback', version = {version} }},");
+    let run = after_a_long_history(&(94..=105).map(rollback).collect::<String>(), "15m", 1);
+    let heard = |station| run.times(Some(station), |it| matches!(it, Happening::HeardRollback { .. }));
+    let (given, arrived) = (heard("shore"), heard("gate"));
+    let ran = run.times(Some("gate"), |it| matches!(it, Happening::Activated { version: 105 }));
+    assert_eq!((given.len(), arrived.len()), (12, 12));
+    assert!(ran[0] < given[0] && arrived[0] - given[0] > 5.0, "no fade: {ran:?}, {given:?}, {arrived:?}");
+    assert!(arrived[11] - given[11] < 90.0, "{given:?}, {arrived:?}");
 }
 
 #[test]
@@ -100,7 +117,7 @@ fn a_shore_that_hears_no_boat_gets_a_model_from_another_after_the_deltas_are_gon
     let shores = format!("{NEAR}shore-b,0,0.1,shore\nshore-c,20,0,shore\n");
     let events = format!(
         "{}{{ after = '30s', do = 'wipe', boats = 'shore-c' }},
-         {{ after = '3m', do = 'publish', version = 69, delta = '2kB', via = 'shore-c' }},{}",
+         {{ after = '1m', do = 'publish', version = 69, delta = '2kB', via = 'shore-c' }},{}",
         releases(68, "delta = '2kB'"),
         stage(69),
     );

@@ -126,7 +126,7 @@ fn a_trial_does_not_put_off_the_reload_of_a_dead_detector() {
     harbour.publish_script(2, "[ -e died ] || kill $(cat detector.pid); touch died");
     harbour.stage_on(PROGRAM, 2);
     harbour.wait_until("the detector dies", || harbour.path("auk/died").exists());
-    thread::sleep(Duration::from_secs(130));
+    thread::sleep(Duration::from_secs(120));
     harbour.wait_until("it is loaded again", || harbour.read("auk/loads") == "1\n1\n");
 }
 
