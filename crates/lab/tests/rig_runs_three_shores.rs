@@ -52,20 +52,20 @@ fn strike(fault: &str, cure: Option<&str>, delays_ms: &[u32]) {
          expect = {{ running = {last}, ever_ran_at_most = {{ version = 2, boats = 2 }} }}",
         events.join(" },\n{ ")
     );
-    let history = play(&scenario);
+    let history = play(&scenario, &[]);
     for order in probes {
         assert!(history.contains(&Happening::Answered { order, answer: Answer::Confirmed }), "event {order}");
     }
 }
 
 /// A radio that lags on a busy machine is no fault of the shores', so that complaint is passed over.
-fn play(scenario: &str) -> Vec<Happening> {
+fn play(scenario: &str, options: &[&str]) -> Vec<Happening> {
     let folder = TempDir::new().unwrap();
     fs::write(folder.path().join("coast.csv"), POSITIONS).unwrap();
     fs::write(folder.path().join("coast.toml"), scenario).unwrap();
     let mut rig = Command::new(env!("CARGO_BIN_EXE_driftnet-lab"));
     rig.args(["rig", "coast.toml", "--report", "report.json", "--history", "history.jsonl"]);
-    let output = rig.current_dir(&folder).output().unwrap();
+    let output = rig.args(options).current_dir(&folder).output().unwrap();
     let read = |name| fs::read_to_string(folder.path().join(name)).unwrap_or_default();
     let report: Report = serde_json::from_str(&read("report.json")).unwrap_or_else(|_| panic!("{output:?}"));
     let lag = Vec::from_iter(report.rig.as_ref().unwrap().complaints(false));
@@ -102,6 +102,16 @@ fn a_shore_is_destroyed() {
 
 #[test]
 fn a_rollout_outlives_the_disks_of_two_shores() {
+    lose_the_disks_of_two_shores(&[]);
+}
+
+#[test]
+#[ignore = "an open bug that depends on timing: journal/bugs/16.27"]
+fn even_if_etcds_last_member_is_killed_before_it_is_forced() {
+    lose_the_disks_of_two_shores(&["--force-a-killed-etcd"]);
+}
+
+fn lose_the_disks_of_two_shores(options: &[&str]) {
     play(
         "warm_up = '15s'\nlimit = '8m'\nsettled_for = '12s'\nradio.kind = 'links'\nexpect.running = 2
          fleet = { positions = 'coast.csv', model = '2MB', sample_every = '1s' }
@@ -112,5 +122,6 @@ fn a_rollout_outlives_the_disks_of_two_shores() {
              { after = '60s', do = 'destroy', boats = 'shore-east' },
              { after = '0s', do = 'stage', version = 2, percent = 100, via = 'shore-middle' },
          ]",
+        options,
     );
 }

@@ -41,6 +41,7 @@ pub struct Etcd {
     state: Mutex<BTreeMap<Station, MemberState>>,
     /// The cluster has been founded again, and most members have yet to rejoin.
     is_regrowing: AtomicBool,
+    kills_before_forcing: AtomicBool,
     wires: Arc<Wires>,
     group: Group,
 }
@@ -79,6 +80,7 @@ impl Etcd {
             members: operator.chart.shores().map(member).collect::<Result<_>>()?,
             state: Mutex::new(operator.chart.shores().map(|shore| (shore, MemberState::default())).collect()),
             is_regrowing: AtomicBool::new(false),
+            kills_before_forcing: AtomicBool::new(false),
             wires: wires.clone(),
             group: Group::new()?,
         });
@@ -124,6 +126,10 @@ impl Etcd {
         let Some(state) = all.get_mut(&shore) else { return Ok(()) };
         state.life = life;
         self.enforce(shore, state)
+    }
+
+    pub fn kill_before_forcing(&self) {
+        self.kills_before_forcing.store(true, Ordering::Relaxed);
     }
 
     pub fn lose_disk(&self, shore: Station) {
@@ -207,7 +213,11 @@ impl Etcd {
             .filter(|(shore, _)| **shore != founder)
             .for_each(|(&shore, state)| self.erase(shore, state));
         let state = all.get_mut(&founder).expect("every shore has a member");
-        state.stop_cleanly();
+        if self.kills_before_forcing.load(Ordering::Relaxed) {
+            state.end();
+        } else {
+            state.stop_cleanly();
+        }
         state.is_stale = false;
         state.options = vec![
             format!("--initial-cluster={}", self.members[&founder].entry()),

@@ -107,6 +107,10 @@ impl<'a> Processes<'a> {
         self.crew[SHORE].is_listening().then(|| self.operator.dashboard().ok()).flatten()
     }
 
+    pub fn force_a_killed_etcd(&self) {
+        self.backhaul.etcd.iter().for_each(|etcd| etcd.kill_before_forcing());
+    }
+
     pub fn held_share(&self, station: Station, version: Version) -> f64 {
         match self.air.hub() {
             Some(hub) if !self.scenario.chart.is_shore(station) => hub.held_share(station, version),

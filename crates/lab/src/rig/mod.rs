@@ -76,6 +76,9 @@ pub struct Options {
     /// The program to run [default: the one beside this one, built if need be]
     #[arg(long, value_name = "PATH", env = "DRIFTNET_PROGRAM")]
     driftnet: Option<PathBuf>,
+    /// Kill etcd's last member before a new cluster is forced from it, to show journal/bugs/16.27 [default: stop it cleanly]
+    #[arg(long)]
+    force_a_killed_etcd: bool,
 }
 
 /// A run under way.
@@ -135,6 +138,9 @@ pub fn watch(
 
     let mut director = Director::new(scenario);
     let mut fleet = Processes::new(scenario, operator, director.factory(), port)?;
+    if options.force_a_killed_etcd {
+        fleet.force_a_killed_etcd();
+    }
     fleet.start_all();
     prepare_first_release(scenario, &director, &mut fleet);
     while !fleet.radio_is_broken() {
