@@ -22,7 +22,7 @@ A call says how patient it is. `rollback` waits for nothing, and `publish`, `exp
 
 An export from a cut-off shore may be the only way to carry a rollback to an island, so it must still be made, and a boat's packaged command must read it. That command refuses any new label or kind of entry.
 We first thought of writing one record twice, but an export can have none. The mark is instead the lack of the charter. Every release imports such a bundle, and none signs by it, which we tried with 0.2.0.
-The price is that it is imported as any other bundle is, so a station refuses it if a rotation has since dropped one of its records.
+The price was that it was imported as any other bundle is, and that cost rollbacks. So we went back to the first thought: see [12.21](bugs/12.21-a-cut-off-shores-export-is-refused.md).
 
 The API's two routes for exports refuse instead, since nobody would see a warning there.
 

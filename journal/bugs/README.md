@@ -3,7 +3,7 @@
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
 Of the 383, 267 are fixed, 47 are partly fixed, 44 are open, and 25 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
-Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md). Those of the dashboard have none.
+Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
 
 | Cause | Bug | State | Journal |

@@ -28,6 +28,8 @@ const DELTA: u8 = 3;
 const PART_SIZE: usize = 2 << 20;
 
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
+const NO_FRESH_EXPORT: &str = "it was not written by `driftnet export`, or that warned that it may be old; export again at a \
+                               station that is up to date";
 const REFUSED: &str = "a record in it is refused";
 
 pub struct BundleWriter<W>(W);
@@ -49,10 +51,14 @@ impl<W: Write> BundleWriter<W> {
         Ok(bundle)
     }
 
-    /// An export that may be old has no charter. So any station can import it, and no release of Driftnet signs by it.
+    /// An export that may be old has one record twice in a row. Every release of Driftnet imports that as any other export,
+    /// and this one signs nothing by it. One with no records lacks its charter instead.
     pub fn unproven_export(out: W, ledger: &Ledger) -> io::Result<Self> {
-        let mut bundle = Self::new(out, ledger)?;
-        ledger.records().filter(|it| !it.content.is_roots()).try_for_each(|record| bundle.record(record))?;
+        let Some(record) = ledger.records().min_by_key(|it| it.bytes.len()) else {
+            return Self::labelled(out);
+        };
+        let mut bundle = Self::export(out, ledger)?;
+        [record; 2].into_iter().try_for_each(|record| bundle.record(record))?;
         Ok(bundle)
     }
 
@@ -97,6 +103,8 @@ pub struct BundleReader<R> {
     trust: Trust,
     /// An old export may hold records that a rotation has since dropped. They are no reason to refuse the rest.
     export: bool,
+    /// Whether a record has come twice in a row.
+    may_be_old: bool,
     /// The entry that has been read, and not yet dealt with.
     entry: (u8, Bytes),
     /// How many chunks of that entry's delta have been read.
@@ -128,12 +136,12 @@ impl<R: Read> BundleReader<R> {
         let mut entry = read_entry(&mut input)?;
         let export = entry.0 == CHARTER;
         let charter = export.then(|| Trust::from_bytes(entry.1.clone())).transpose().context(CUT_SHORT)?;
-        let trust = trust.or(charter.clone()).context("it was not written by `driftnet export`, or that warned that it may be old; export again at a station that is up to date")?;
+        let trust = trust.or(charter.clone()).context(NO_FRESH_EXPORT)?;
         if let Some(charter) = charter {
             ensure!(charter.bytes() == trust.bytes(), "it is another fleet's");
             entry = read_entry(&mut input)?;
         }
-        Ok(Self { input, trust, export, entry, chunks_read: 0, fulfilled: Vec::new() })
+        Ok(Self { input, trust, export, may_be_old: false, entry, chunks_read: 0, fulfilled: Vec::new() })
     }
 
     /// Adds the bundle's records to those that are `known`. The bundle's deltas are verified, and dropped.
@@ -143,6 +151,7 @@ impl<R: Read> BundleReader<R> {
 
     /// Merges as [`merge_into`](Self::merge_into) does, and says what kind of bundle it is.
     pub fn inspect(mut self, known: Option<Ledgers>) -> Result<Inspected> {
+        let stands_alone = known.is_none();
         let (mut is_from_a_station, mut has_deltas) = (self.export, false);
         let (mut ledgers, mut published) = (known.unwrap_or_else(|| Ledgers::new(self.trust.clone())), None);
         while let Some(part) = self.next_part()? {
@@ -153,6 +162,7 @@ impl<R: Read> BundleReader<R> {
             is_from_a_station |= part.records.iter().any(|it| !it.content.is_roots());
             part.records.into_iter().for_each(|record| _ = ledgers.insert(record));
         }
+        ensure!(!(stands_alone && self.may_be_old), NO_FRESH_EXPORT);
         Ok(Inspected { ledgers, published, has_deltas, is_from_a_station })
     }
 
@@ -204,7 +214,9 @@ impl<R: Read> BundleReader<R> {
                 self.trust.amend(&record);
                 part.records.push(record);
             }
-            self.entry = read_entry(&mut self.input)?;
+            let next = read_entry(&mut self.input)?;
+            self.may_be_old |= next == self.entry;
+            self.entry = next;
         }
         Ok(part)
     }
@@ -232,12 +244,13 @@ impl<R: Read> BundleReader<R> {
 
     fn verify_entry(&mut self) -> Result<Option<Verified<Record>>> {
         match self.trust.verify(self.entry.1.clone()) {
-            Err(VerifyError::Outdated) if self.export => Ok(None),
             // Any bundle may begin with a label that has been replaced since.
             Err(VerifyError::Lapsed) => Ok(None),
             Err(VerifyError::Outdated) => {
-                let rollback = self.trust.fulfilled(&self.entry.1).ok_or(VerifyError::Outdated);
-                self.fulfilled.push(rollback.context(REFUSED)?);
+                match self.trust.fulfilled(&self.entry.1) {
+                    None if !self.export => return Err(VerifyError::Outdated).context(REFUSED),
+                    rollback => self.fulfilled.extend(rollback),
+                }
                 Ok(None)
             }
             result => result.map(Some).context(REFUSED),

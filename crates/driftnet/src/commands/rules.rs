@@ -29,12 +29,12 @@ const FEWEST_CANARIES: usize = 9;
 
 #[derive(Args, Deserialize, ToSchema)]
 pub struct Rules {
-    /// How long the boats of each stage must run the version [default: 5m]
+    /// How long the boats of each stage must run the version [default: its own soak, or else 5m]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     #[serde(default, deserialize_with = "optional_duration")]
     #[schema(value_type = Option<String>)]
     soak: Option<Duration>,
-    /// The smallest fall in a boat's health score that matters [default: 0.03]
+    /// The smallest fall in a boat's health score that matters [default: the version's own, or else 0.03]
     #[arg(long, value_name = "SCORE")]
     drop: Option<f64>,
     /// Also watch a metric that `health` prints, as in latency_ms:lower:20. Say whether higher or lower is better, and

@@ -557,3 +557,32 @@ fn the_version_that_most_boats_run_is_named_too_if_it_is_lacking() {
     assert!(remove.status().unwrap().success());
     assert!(harbour.warnings(&format!("backup copy {SHORE}")).contains("and so does the backup: 2"));
 }
+
+#[test]
+fn but_not_one_whose_boats_have_all_been_given_a_later_one() {
+    let mut harbour = Harbour::with_boats_away(&["auk", "brant"]);
+    harbour.ok("label auk --add gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    for version in [2, 3] {
+        harbour.write_model(version);
+        harbour.at_shore(&format!("publish model{version} --base 1 --key fleet/release.key --yes"));
+        harbour.at_shore(&format!("stage {version} --percent 100 --only gpu"));
+        harbour.wait_for("shore", "built", version);
+    }
+    harbour.stop("shore", Signal::TERM);
+    let mut remove = Command::new("sh");
+    remove
+        .args(["-c", "chmod -R u+w .; rm -rf versions/2-* chunks/2-*"])
+        .current_dir(harbour.path("shore/data"));
+    assert!(remove.status().unwrap().success());
+    assert!(!harbour.warnings(&format!("backup copy {SHORE}")).contains("and so does the backup"));
+}
+
+#[test]
+fn an_unreadable_audit_folder_in_the_second_place_bars_no_backup() {
+    let harbour = with_a_release();
+    fs::remove_dir_all(harbour.path("shore/second/audit")).unwrap();
+    std::os::unix::fs::symlink("audit", harbour.path("shore/second/audit")).unwrap();
+    assert!(harbour.warnings(&format!("backup copy {SHORE}")).contains("lacks whatever only"));
+    harbour.ok("restore copy --out restored");
+}

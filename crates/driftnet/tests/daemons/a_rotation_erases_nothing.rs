@@ -374,6 +374,22 @@ fn an_islands_rollback_comes_home_beside_a_delta_that_was_withdrawn() {
 }
 
 #[test]
+fn and_is_remembered_if_the_very_release_was_withdrawn() {
+    let mut harbour = shore_alone();
+    harbour.start("brant");
+    harbour.publish(2);
+    harbour.at_shore("export records");
+    harbour.at_shore("rollback 2 --out rollback");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} release --withdraw 2")));
+    harbour.at_shore("import fleet/amendments --withdraw");
+    for line in ["import records", "import rollback", "export island"] {
+        harbour.ok(&format!("{line} --config brant/driftnet.toml"));
+    }
+    harbour.at_shore("import island");
+    assert_version_2_is_remembered(&harbour, rotated["keys"]["release"].as_str().unwrap());
+}
+
+#[test]
 fn an_older_order_for_every_track_ends_no_later_hold() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.wait_running("auk", 1);

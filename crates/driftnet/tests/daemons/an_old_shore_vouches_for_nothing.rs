@@ -79,6 +79,29 @@ fn a_shore_that_has_just_lost_etcd_gives_no_answer_but_a_rollback() {
 }
 
 #[test]
+fn its_export_carries_a_rollback_across_a_withdrawal_that_it_missed() {
+    let mut coast = Coast::running();
+    coast.harbour.publish(2);
+    coast.harbour.publish(3);
+    coast.harbour.at_shore("export records --records-only");
+    coast.harbour.stop("auk", Signal::TERM);
+    coast.signal_etcd(Signal::STOP);
+    let harbour = &mut coast.harbour;
+    harbour.at_shore("rollback 2");
+    assert!(harbour.warnings(&format!("export stick {SHORE}")).contains("no majority"));
+    harbour.ok("import stick --config shore-west/driftnet.toml");
+
+    harbour.ok("rotate --fleet fleet --records records release --withdraw 3");
+    let read = |name: &str, known: Option<driftnet_node::Ledgers>| {
+        let file = std::fs::File::open(harbour.path(name)).unwrap();
+        driftnet::BundleReader::new(file, known.as_ref().map(|it| it.trust().clone()))?.merge_into(known)
+    };
+    let rotated = read("fleet/amendments", Some(read("records", None).unwrap())).unwrap();
+    let merged = read("stick", Some(rotated)).unwrap();
+    assert_eq!(Vec::from_iter(merged.main().live().map(|it| it.version.0)), [1]);
+}
+
+#[test]
 fn a_repeated_publish_waits_for_the_second_copy_as_the_first_did() {
     let coast = Coast::running();
     let harbour = &coast.harbour;

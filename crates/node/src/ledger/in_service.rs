@@ -37,6 +37,11 @@ impl Ledger {
             .take(MOST_FOR_LABELS)
     }
 
+    /// The releases that are some boat's newest, newest first.
+    pub fn in_service(&self) -> impl DoubleEndedIterator<Item = &Release> {
+        self.service().iter().filter_map(|(_, id)| self.releases.get(id))
+    }
+
     /// A release whose manifest has yet to come may be among these.
     pub(super) fn service(&self) -> &[(Version, ReleaseId)] {
         self.service.get_or_init(|| self.service_with(None))

@@ -68,9 +68,7 @@ pub fn models(contents: &Contents) -> Option<String> {
                 std::iter::successors(Some(release), |it| ledger.base_of(it).filter(|_| has_delta(it)));
             bases.any(|it| it == Release::blank() || held.is_some_and(|held| held.built.contains(it)))
         };
-        let for_all = ledger.live().find(|it| ledger.is_staged_for_all(it)).map(|it| it.version);
-        let staged = ledger.staged().map(|(release, _)| release).filter(|it| Some(it.version) >= for_all);
-        let needed = Vec::from_iter(staged).into_iter().rev().chain([ledger.newest_live()]);
+        let needed = ledger.in_service().rev().chain([ledger.newest_live()]);
         lacking.extend(needed.filter(|release| !can_build(release)));
     }
     lacking.dedup();

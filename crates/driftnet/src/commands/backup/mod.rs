@@ -81,9 +81,6 @@ fn make(config: &Config, folder: &Path) -> Result<(Data, Vec<String>)> {
         .context("only shore is backed up; name its config with --config")?;
     let later_orders = gaps::later_orders(config);
     let remembered = data::read_second(&config.second, timers::BACKUP_SECOND_PLACE_TIMEOUT);
-    let warning = remembered.as_ref().err().map(|error| {
-        format!("Warning: the backup lacks whatever only {} holds: {error:#}.", config.second.display())
-    });
     busy("Copying", || copy_station(&config.file, &config.identity, &config.data, folder))?;
     let check = || {
         let copy = Config::load(&folder.join(config::FILE_NAME))?;
@@ -93,9 +90,15 @@ fn make(config: &Config, folder: &Path) -> Result<(Data, Vec<String>)> {
     let data = busy("Verifying", check).context(
         "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
     )?;
-    if remembered.is_ok_and(|it| !it.is_foreign(&data.contents.trust)) {
-        data.store.take_volumes(&RealDisk::only_to_read(&config.second))?;
-    }
+    let second = remembered.and_then(|remembered| {
+        if !remembered.is_foreign(&data.contents.trust) {
+            data.store.take_volumes(&RealDisk::only_to_read(&config.second))?;
+        }
+        Ok(())
+    });
+    let warning = second.err().map(|error| {
+        format!("Warning: the backup lacks whatever only {} holds: {error:#}.", config.second.display())
+    });
     let volumes =
         gaps::mend_audit_files(&folder.join(config::DATA), warning.is_none().then_some(&config.second))?;
     let warnings = [later_orders, warning, volumes, gaps::models(&data.contents)];

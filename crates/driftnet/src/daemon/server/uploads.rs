@@ -88,7 +88,9 @@ impl Server {
             *has_begun |= is_news || completed.is_some();
         }
         for rollback in bundle.fulfilled() {
-            self.ensure_not_live(stream, rollback)?;
+            if !bundle.is_export() {
+                self.ensure_not_live(stream, rollback)?;
+            }
             let line = Listed::RolledBack(rollback.epoch, rollback.version).line(known.of(rollback.track)?);
             self.merge_file_list([line].into())?;
         }
