@@ -6,11 +6,11 @@
 
 **Cause.** A boat refused a schedule with another duty, and that schedule's members ignored its asks.
 
-**Fix.** A capped boat [joins such a schedule to listen](../329-a-capped-boat-visits-other-schedules.md), and then passes the release on under its own cap. That entry has the attempts that failed.
+**Fix.** A capped boat [joins such a schedule to listen](../329-a-capped-boat-visits-other-schedules.md), and then passes the release on under its own cap. That entry has the attempts that failed. On real daemons the 6 MB took 131 s, with a cap on all but shore.
 
 **Tests.** `capped_boats_are_fed_by_a_shore_that_has_no_cap`, and `a_capped_boat_passes_on_no_schedule_without_its_cap_and_soon_leaves_one_that_brings_nothing`.
 
 **Cost.** A false schedule can hold a capped boat that is getting nothing for a third of the time, 30 s at a stretch under a cap of 0.5. No format changed.
 
-**Still open.** A boat with no cap, whose only relays have one, is up to two and a half times slower than it should be. `a_boat_with_no_cap_is_fed_by_a_capped_relay` is expected to fail.
+**Still open.** A boat with no cap, whose only relays have one, is up to two and a half times slower than it should be in the simulator. On real daemons it had 3.75 MB of 6 after 360 s, which is little better than before. `a_boat_with_no_cap_is_fed_by_a_capped_relay` is expected to fail.
 A station with no cap also fills the air of its capped neighbours, as it always did.

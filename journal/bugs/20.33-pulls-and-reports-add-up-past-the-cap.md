@@ -12,6 +12,9 @@
 
 **Cost.** In that story a small release takes about 570 s, for 360. While a capped channel is full, a canary's reports have half of their equal part and no pool. No format changed, and nothing changes without a cap.
 
+**It makes [E16](E16-a-model-stalls-on-idle-air.md) worse.** The whole model in that story, on the slowest radio under the least cap, had arrived within three hours on three seeds of four. With the account it did on none.
+Leaving the account idle during a schedule did not help. With the asker's wait alone, all four settled within 5,200 s, but three broke the cap. The cause was not traced. We kept the account, since the cap protects vessel control.
+
 **Still open.**
 
 - Probes that run together, and schedules that meet, can still exceed a cap. So can a rollback among hundreds of neighbours on links.
