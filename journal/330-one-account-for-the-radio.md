@@ -1,4 +1,6 @@
-# One account for the radio
+# One account for the radio (undone)
+
+**This is not in the program.** It kept the cap, but stalled a whole model on the slowest channel. The code is in commits 22c4e9d5 and d954c8ff.
 
 **The problem.** Each class of talk kept to its share, and each pull to its pace, and the cap was broken all the same. We listed the frames in the worst ten seconds of each story.
 
@@ -31,3 +33,20 @@ Seven rests looked best until we timed the deliveries. The last row let 30139882
 With a quarter of the cap to spend, in place of 0.35, the air was emptier still. The cap did not need that.
 
 **What it cannot do.** The account sees only frames that are decoded. It does not see a schedule that is sensed but not heard, it does not slow a probe or a schedule's turns, and it is not kept on links, where the overrun is a rollback's own first frames.
+
+## Why it was undone
+
+In the story of the sixty canaries, three boats also need a whole model, which [was slow already](bugs/E16-a-model-stalls-on-idle-air.md).
+
+| Variant | Settled within three hours |
+|---|--:|
+| Before | 6 of 8 |
+| The asker's wait alone | 4 of 4 |
+| The account as above | 0 of 4 |
+| The account idle during a schedule | 0 of 4 |
+| Pools close, but equal parts are not slowed | 1 of 4 |
+| Both of the last two | 1 of 4 |
+| Route adverts do not give way | 0 of 8 |
+
+Slowing route adverts was a mistake, which `when_a_search_begins` caught, but it was not the cause. In two stalled runs, shore won one round for the model and no boat won another in 100 minutes. The account does its harm even if it acts only before the schedule begins, when it makes the small release some 200 s later.
+So our guess is that this exposes an older stall, in a search whose 600 s are shorter than that radio's round. Trace that first, and then try the account again. With it, seed 30139882 fell from 89% to 33% and settled in time.

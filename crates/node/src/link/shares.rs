@@ -105,9 +105,9 @@ impl Class {
     }
 
     /// Whether the class slows down while the radio's [account](super::account) is overdrawn. Records do not, since one may
-    /// be a rollback, and nor do route adverts, which must come before the last have lapsed.
+    /// be a rollback.
     pub(super) fn gives_way(self) -> bool {
-        matches!(self, Self::Urgent | Self::Flood | Self::Routine)
+        matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Search)
     }
 
     /// Whether the class goes without waiting for a cap.
