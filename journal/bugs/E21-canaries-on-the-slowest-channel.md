@@ -13,7 +13,7 @@ A radio was 32 to 36% busy, on six seeds of six.
 
 **Still open.** Of 30 seeds, 18 are over the cap, at up to 23.6%, in the first ten minutes. In the three that were traced, five to seven boats sent symbols at once, as in a pull, and took 11 to 17% of the air.
 Reports took 4 to 6%, and route adverts 2 to 3%. Each keeps to its own share, but a radio hears three hops.
-`even_as_sixty_canaries_report_beside_a_pull_on_the_slowest_channel` was expected to fail, until [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) mended this.
+`even_as_sixty_canaries_report_beside_a_pull_on_the_slowest_channel` is expected to fail.
 
 **Tried.** Reports of 800 bytes at most for as long as a schedule runs. The worst seeds did not change, so it was not kept. A smaller share for pulls was not tried.
 

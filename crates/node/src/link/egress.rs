@@ -9,7 +9,6 @@ use driftnet_base::{BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Rad
 use driftnet_release::{Symbol, Verified};
 
 use super::{
-    account::Account,
     budget::{Budget, LastFrame},
     census::Census,
     paced::Paced,
@@ -25,8 +24,6 @@ const RADIO_QUEUE_FRAMES: u32 = 64;
 pub(super) const SMALL_FRAME: usize = 64;
 /// While a schedule runs under a cap, no class has more than this share of what the cap allows.
 const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
-/// While a class gives way, its pool is closed, and its equal part comes round this many times more slowly.
-const GIVING_WAY: f64 = 2.0;
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
@@ -37,7 +34,6 @@ pub(crate) struct Egress {
     crowd: usize,
     pub census: Option<Census>,
     budgets: [Budget; CLASSES],
-    account: Account,
     /// The frames that are ready for the radio, most urgent first.
     frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
     idle_at: Time,
@@ -64,7 +60,6 @@ impl Egress {
             crowd: 0,
             census,
             budgets: Class::ALL.map(|class| Budget::new(class.share().savings)),
-            account: Account::new(),
             frames: VecDeque::new(),
             idle_at: Time::default(),
             symbols: None,
@@ -104,7 +99,6 @@ impl Egress {
             self.prover.prove(now, &mut self.rng, messages.to_mut(), self.slots.is_some());
         }
         let datagram = self.sealer.messages(&messages);
-        self.count(now, datagram.datagram_size(), false);
         if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {
             self.paced.add(class, datagram);
         } else {
@@ -122,7 +116,6 @@ impl Egress {
     ) {
         self.saw_symbol(now);
         let datagram = self.sealer.symbol(chunk, symbol, is_floor);
-        self.count(now, datagram.datagram_size(), true);
         self.transmit(now, Class::Control, to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.
         self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * RADIO_QUEUE_FRAMES);
@@ -200,21 +193,11 @@ impl Egress {
 impl Egress {
     /// Whether the class has air for one more frame.
     pub fn is_ready(&self, now: Time, class: Class) -> bool {
-        let pool = self.pool_ready_at(class);
+        let pool = self.budgets[class as usize].pool_ready_at();
         let is_hushed = now < self.hushed_until && self.slots.is_none() && class.can_wait();
         !is_hushed
             && self.share(now, class) > 0.0
             && now >= self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class))
-    }
-
-    /// Charges the radio's [account](super::account). Call for each frame that is heard.
-    pub fn count(&mut self, now: Time, len: usize, is_symbol: bool) {
-        self.account.charge(now, &self.radio, len, is_symbol, self.slots.is_some());
-    }
-
-    /// When that account next has room for what can wait.
-    pub fn room_at(&self) -> Time {
-        self.account.room_at()
     }
 
     /// Charges the class for a neighbour's frame of so many bytes.
@@ -270,7 +253,7 @@ impl Egress {
     /// When a sender whose class is not ready should ask again. The moment is always after `now`.
     pub(super) fn ask_again_at(&mut self, now: Time, class: Class) -> Time {
         let latest = now.between(&mut self.rng, timers::RECHECK_INTERVAL / 2, timers::RECHECK_INTERVAL);
-        let pool_ready_at = self.pool_ready_at(class);
+        let pool_ready_at = self.budgets[class as usize].pool_ready_at();
         let pool = self.spread(pool_ready_at.min(latest), class);
         let ready = self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class));
         // To ask sooner would undo the spread. A crowd would then collide, and nobody would overhear that the pool is spent.
@@ -279,16 +262,10 @@ impl Egress {
         if ready > now { ready.min(latest) } else { latest }
     }
 
-    fn pool_ready_at(&self, class: Class) -> Time {
-        let pool = self.budgets[class as usize].pool_ready_at();
-        if class.gives_way() { pool.max(self.account.room_at()) } else { pool }
-    }
-
     fn equal_part_at(&self, now: Time, class: Class) -> Time {
         let last = self.budgets[class as usize].last;
-        let longer = if now < self.room_at() && class.gives_way() { GIVING_WAY } else { 1.0 };
         match (last, self.census.filter(|_| class.waits_for_a_census())) {
-            (Some(sent), _) => sent.at + self.period(now, class, sent.len).mul_f64(sent.jitter * longer),
+            (Some(sent), _) => sent.at + self.period(now, class, sent.len).mul_f64(sent.jitter),
             (None, Some(census)) => census.first_part_at(self.period(now, class, SMALL_FRAME)),
             (None, None) => now,
         }

@@ -104,12 +104,6 @@ impl Class {
         matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Hello)
     }
 
-    /// Whether the class slows down while the radio's [account](super::account) is overdrawn. Records do not, since one may
-    /// be a rollback.
-    pub(super) fn gives_way(self) -> bool {
-        matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Search)
-    }
-
     /// Whether the class goes without waiting for a cap.
     pub(super) fn is_urgent(self) -> bool {
         self <= Self::Alarm

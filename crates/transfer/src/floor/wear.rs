@@ -62,10 +62,6 @@ impl Air for Sparing<'_> {
         self.air.idle_at()
     }
 
-    fn room_at(&self) -> Time {
-        self.air.room_at()
-    }
-
     fn clear_at(&self) -> Time {
         self.air.clear_at()
     }

@@ -26,10 +26,6 @@ use crate::{Class, Context, Input, Strategy, Stream, SymbolId};
 /// The share of the time in which a neighbourhood may send answers. Asks could otherwise keep it sending for ever, and
 /// no plea from behind it would be heard.
 const MAX_BUSY_SHARE: f64 = 0.75;
-/// While a cap has no room, a symbol is put off by up to this many rests. There is a limit since a liar can use up the room.
-const MAX_PUT_OFF: u8 = 3;
-/// Under a cap, an answer is not over until it has been silent for this many of its usual rests.
-const RESTS_AWAITED: u32 = 2;
 const MAX_ASKERS: usize = 64;
 /// About how many bytes an ask has.
 const ASK_SIZE: usize = 40;
@@ -45,8 +41,6 @@ pub(crate) struct Pull {
     adverts: Adverts,
     /// No symbol goes before this.
     rests_until: Time,
-    /// How often the next symbol has been put off.
-    put_off: u8,
     air_for_answers: TokenBucket,
     askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
     /// How many chunks are held and wanted, and when that last changed.
@@ -131,7 +125,6 @@ impl Pull {
             config,
             adverts: Adverts::new(&config),
             rests_until: Time::default(),
-            put_off: 0,
             air_for_answers: TokenBucket::new(timers::BUSY_PAUSE),
             askers: Recent::default(),
             counts: (0, 0),
@@ -303,9 +296,7 @@ impl Pull {
         let Some(request) = self.request.as_mut().filter(|request| cx.now >= request.ask_at) else { return };
         let over = millis(self.config.answer_over_ms);
         request.ask_at = cx.between(over, over + ask_spread(cx, &self.config));
-        // A provider that is only resting must not be replaced, or a dozen would soon be sending the same chunk.
-        let rests = cx.radio.rest(MAX_DATAGRAM).mul_f64(self.config.slowdown_under_a_cap) * RESTS_AWAITED;
-        if cx.now - self.busy_at <= cx.radio.slowed(over).max(rests) || self.answer.is_some() {
+        if cx.now - self.busy_at <= cx.radio.slowed(over) || self.answer.is_some() {
             return;
         }
         let (provider, chunk, missing) = (request.provider, request.chunk, cx.chunks.missing(request.chunk));
@@ -331,11 +322,6 @@ impl Pull {
             if answer.send_at > cx.now {
                 return;
             }
-            if cx.now < cx.air.room_at() && self.put_off < MAX_PUT_OFF {
-                self.put_off += 1;
-                self.rest(cx, shared);
-                continue;
-            }
             // If no symbol is ready, `poll` is called once it is.
             answer.send_at = Time::NEVER;
             if cx.air.send_symbol(None, SymbolId::plain(answer.chunk, answer.next)) == 0 {
@@ -344,17 +330,12 @@ impl Pull {
             answer.next = (answer.next + 1) % code.length;
             answer.left -= 1;
             self.count_symbol(cx);
-            self.put_off = 0;
-            self.rest(cx, shared);
+            let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
+            let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
+            // The rest is random, or two hidden senders that collided would go on colliding.
+            let rest = cx.radio.rest(MAX_DATAGRAM).mul_f64(slowdown);
+            self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
         }
-    }
-
-    fn rest(&mut self, cx: &mut Context, shared: Coexistence) {
-        let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
-        let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
-        // The rest is random, or two hidden senders that collided would go on colliding.
-        let rest = cx.radio.rest(MAX_DATAGRAM).mul_f64(slowdown);
-        self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
     }
 }
 

@@ -173,10 +173,6 @@ impl Air for Sent {
         Time(0)
     }
 
-    fn room_at(&self) -> Time {
-        Time(0)
-    }
-
     fn clear_at(&self) -> Time {
         Time(0)
     }
