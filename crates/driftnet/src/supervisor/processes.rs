@@ -196,7 +196,6 @@ mod tests {
 
     /// The test runs again in a namespace of its own, where it can choose the next process's number.
     #[test]
-    #[allow(clippy::print_stderr, reason = "a test says what it skips")]
     fn a_stranger_that_takes_over_a_number_is_not_killed() {
         if env::var_os(IN_A_NAMESPACE).is_none() {
             let passes = |words: &[&str]| {
