@@ -282,8 +282,10 @@ impl Logbook {
 
     /// Whether a switch should wait a little, because the boat has too few samples to compare the new version with.
     pub fn needs_baseline(&self, now: Time) -> bool {
+        // One power cut says nothing of how long this run will last.
+        let keeps_crashing = |it: &Baseline| it.crashes > 1 || it.crashes > 0 && self.has_faults(now);
         let is_thin =
-            |it: &Baseline| it.means.is_empty() || it.crashes > 0 && it.samples < FEWEST_IN_A_BASELINE;
+            |it: &Baseline| it.means.is_empty() || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE;
         let is_loading = self.loaded_at.is_none() && now - self.started_at < seconds(BOOT_S.into());
         let may_come = self
             .sample_every
