@@ -8,6 +8,7 @@ mod health;
 mod held_version;
 mod holds;
 mod jobs;
+mod lost_list;
 mod status;
 mod versions;
 
@@ -57,6 +58,7 @@ pub(crate) struct Track {
     pub search: Search,
     activator: Activator,
     shore_hold: ShoreHold,
+    lost_list: lost_list::LostList,
     retries: Retries,
     scrubber: Scrubber,
     /// Only at shore.
@@ -110,6 +112,7 @@ impl Track {
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
+            lost_list: Default::default(),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),

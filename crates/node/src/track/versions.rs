@@ -87,7 +87,11 @@ impl Track {
                 !installed.has_loaded(next)
                     && own.all(|stage| shared.router.flood.lacks_list_since(stage.plan.signed_at.0))
             };
-            let in_doubt = next.is_some_and(is_ahead_of_lists) || next.is_some() && gossip.in_doubt(link);
+            let awaits_a_list = next.is_some_and(is_ahead_of_lists);
+            if self.lost_list.needs_a_hello(link, awaits_a_list) {
+                gossip.greet_soon(link);
+            }
+            let in_doubt = awaits_a_list || next.is_some() && gossip.in_doubt(link);
             let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
             if gossip.awake() {
                 activator.wake(link.now, gossip.is_sure(link, installed));
