@@ -7,9 +7,11 @@ pub mod forecast;
 mod pace;
 mod range;
 
+use std::collections::BTreeMap;
+
 use driftnet_base::Time;
 use driftnet_node::Radio;
-use driftnet_release::{Layout, Report, Version};
+use driftnet_release::{BoatId, Layout, Report, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::pace::Timing;
@@ -77,6 +79,8 @@ pub(crate) struct Tracker {
     history_s: Option<f64>,
     /// Whether the audit log had the delivery already, from before a restart.
     was_over: bool,
+    /// The chunks and the seconds of each boat's first reading.
+    firsts: BTreeMap<BoatId, [f64; 2]>,
 }
 
 impl Tracker {
@@ -90,7 +94,7 @@ impl Tracker {
             remaining_range: None,
             points: Vec::new(),
         };
-        Self { delivery, seen_at, head_start_s: 0.0, history_s, was_over: false }
+        Self { delivery, seen_at, head_start_s: 0.0, history_s, was_over: false, firsts: BTreeMap::new() }
     }
 
     /// Follows a delivery that the audit log says is over.
@@ -113,7 +117,8 @@ impl Tracker {
             let held = f64::from(report.state.held_percent.min(100)) / 100.0;
             let took_s = f64::from(report.download_ms) / 1000.0;
             if held > 0.0 && took_s > 0.0 {
-                readings.push(Reading { hops: report.hops.into(), chunks: held * chunks, took_s });
+                let first = Some(*self.firsts.entry(report.boat).or_insert([held * chunks, took_s]));
+                readings.push(Reading { hops: report.hops.into(), chunks: held * chunks, took_s, first });
                 head_starts.extend((held < 1.0).then_some(took_s + age_s - elapsed_s));
             }
         }
@@ -121,7 +126,7 @@ impl Tracker {
 
         let hops = quantile(heard.iter().map(|(report, _)| report.hops.into()), 0.99).unwrap_or(1.0);
         let took_s = self.history_s.unwrap_or_else(|| forecast::by_airtime(radio, hops, delta.len));
-        let timing = pace::timing(radio.kind, Reading { hops, chunks, took_s }, &readings);
+        let timing = pace::timing(radio.kind, Reading { hops, chunks, took_s, first: None }, &readings);
         let takes_s =
             timing.map(Timing::total_s).or(self.history_s).map(|total_s| total_s - self.head_start_s);
         let delivery = &mut self.delivery;

@@ -7,6 +7,8 @@
 //! A period that is timed over few chunks is mostly chance. So a boat's is drawn towards the fleet's, and the fleet's
 //! towards what shore expected, less and less as they gain.
 
+use std::collections::BTreeMap;
+
 use driftnet_node::RadioKind;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +55,8 @@ pub(crate) struct Reading {
     pub hops: f64,
     pub chunks: f64,
     pub took_s: f64,
+    /// The chunks and the seconds in its first report of this delivery.
+    pub first: Option<[f64; 2]>,
 }
 
 /// `expected` is what the last boat was expected to say at the end. `None` until some boat has begun.
@@ -67,10 +71,16 @@ pub(crate) fn timing(radio: RadioKind, expected: Reading, readings: &[Reading]) 
         usual.clone().map(|it| weight(it) * of(it)).sum::<f64>() / usual.clone().count() as f64
     };
 
-    let fleet_s =
-        (mean(&|it| it.took_s) + pipe.expected * period_s(&expected)) / (mean(&periods) + pipe.expected);
+    // On links, a boat that speeds up is catching up, which is allowed for below.
+    let late = late_starts(usual.clone().filter(|_| radio == RadioKind::Channel), periods);
+    let flowed_s = |it: &Reading| {
+        let late_s = late.range(..=it.hops as u8).next_back().map_or(0.0, |(_, &late_s)| late_s);
+        it.took_s - late_s.clamp(0.0, it.took_s / 2.0)
+    };
+
+    let fleet_s = (mean(&flowed_s) + pipe.expected * period_s(&expected)) / (mean(&periods) + pipe.expected);
     let own_s = |it: &Reading| {
-        (weight(it) * it.took_s + pipe.fleet * fleet_s) / (weight(it) * periods(it) + pipe.fleet)
+        (weight(it) * flowed_s(it) + pipe.fleet * fleet_s) / (weight(it) * periods(it) + pipe.fleet)
     };
     // The boats beyond it may not have been heard yet, so each speaks for the furthest.
     let end_s = |it: &Reading| it.took_s + (periods(&expected) - periods(it)) * own_s(it);
@@ -85,6 +95,23 @@ pub(crate) fn timing(radio: RadioKind, expected: Reading, readings: &[Reading]) 
     timings.max_by(|a, b| a.total_s().total_cmp(&b.total_s()))
 }
 
+/// How late the flow began at each hop, going by the boats' pace since their first reports. That costs them, and the
+/// boats beyond, only once.
+fn late_starts<'a>(
+    readings: impl Iterator<Item = &'a Reading>,
+    periods: impl Fn(&Reading) -> f64,
+) -> BTreeMap<u8, f64> {
+    let mut by_hops = BTreeMap::<u8, Vec<f64>>::new();
+    for it in readings {
+        if let Some([chunks, took_s]) = it.first.filter(|first| first[0] < it.chunks && first[1] < it.took_s)
+        {
+            let period_s = (it.took_s - took_s) / (it.chunks - chunks);
+            by_hops.entry(it.hops as u8).or_default().push(it.took_s - periods(it) * period_s);
+        }
+    }
+    by_hops.into_iter().filter_map(|(hops, late)| Some((hops, quantile(late.into_iter(), 0.5)?))).collect()
+}
+
 pub(crate) fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
@@ -97,7 +124,7 @@ mod tests {
 
     /// Each is hops, chunks and seconds.
     fn total_s(radio: RadioKind, expected: [f64; 3], readings: &[[f64; 3]]) -> f64 {
-        let reading = |&[hops, chunks, took_s]: &[f64; 3]| Reading { hops, chunks, took_s };
+        let reading = |&[hops, chunks, took_s]: &[f64; 3]| Reading { hops, chunks, took_s, first: None };
         let readings: Vec<_> = readings.iter().map(reading).collect();
         timing(radio, reading(&expected), &readings).unwrap().total_s()
     }
