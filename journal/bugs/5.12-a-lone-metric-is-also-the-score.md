@@ -15,3 +15,6 @@ no metric would not be judged.
 replaces the parser's test of that name, which demanded what only the stage can tell.
 
 **Cost.** `status` shows no score for such a boat. A boat on 0.2.0 still has the bug.
+
+**Later.** The guess from equal values was wrong both ways, and [5.30](5.30-a-score-that-equals-a-metric-is-hidden.md)
+replaces it with the parser's word.

@@ -149,6 +149,8 @@ impl Plan {
 impl Metric {
     /// The name of the metric when `health` prints a bare number.
     pub const SCORE: &str = "score";
+    /// No metric, but the parser's mark in a sample whose score only repeats its one other value.
+    pub const SCORE_IS_A_COPY: &str = "\0the score is a copy";
     /// The name of the built-in count of crashes, failed loads and failed `health` runs.
     pub const FAULTS: &str = "faults";
 

@@ -5,7 +5,6 @@ use driftnet_base::Time;
 
 use super::{Logbook, role::Staging, saved::Baseline};
 use crate::{
-    Better, Metric,
     constants::{RECOVERY_S, STEADY_GAIN, WINDOW_SLOTS},
     measurements::Tag,
     odds::is_beyond_noise,
@@ -85,18 +84,9 @@ impl Logbook {
         values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
     }
 
-    /// A lone `miss_rate = 0.2` is also read as a score. It is none if a stage says that a lower value is better.
-    pub(super) fn is_false_score(&self, metric: Tag) -> bool {
-        let is_the_same = |(tag, it): &(Tag, Metric)| {
-            it.better == Better::Lower && *tag != metric && self.samples.are_one([metric, *tag])
-        };
-        metric == Tag::of_metric(Metric::SCORE) && self.role.metrics.iter().any(is_the_same)
-    }
-
     fn worst(&self, level_of: impl Fn(Tag) -> Option<f64>) -> Option<Loss> {
         let (staging, baseline) = self.yardstick()?;
-        let metrics = staging.metrics.iter().filter(|(tag, _)| !self.is_false_score(*tag));
-        let losses = metrics.filter_map(|(tag, metric)| {
+        let losses = staging.metrics.iter().filter_map(|(tag, metric)| {
             let (before, level) = (baseline.mean(*tag)?, level_of(*tag)?);
             Some(Loss { metric: *tag, gain: metric.gain(before, level), change: level - before })
         });

@@ -5,6 +5,7 @@
 mod baselines;
 mod clock;
 mod fall;
+mod lone;
 mod past;
 mod role;
 mod samples;
@@ -23,6 +24,7 @@ use driftnet_base::{BoatId, Time, seconds};
 
 use self::{
     clock::ShoreClock,
+    lone::ScoreSource,
     past::Stint,
     role::Role,
     samples::{Samples, slot_of},
@@ -66,6 +68,7 @@ pub struct Logbook {
     /// The date to give the fall, if the scores are low for longer than that.
     relapse_at_s: u32,
     samples: Samples,
+    score_source: ScoreSource,
     has_succeeded: bool,
     /// Every metric that `health` has given in this start.
     given: BTreeSet<Tag>,
@@ -99,6 +102,7 @@ impl Logbook {
             is_still_low: false,
             relapse_at_s: 0,
             samples: Samples::default(),
+            score_source: ScoreSource::default(),
             has_succeeded: false,
             given: BTreeSet::new(),
             failures: Vec::new(),
@@ -135,6 +139,7 @@ impl Logbook {
         if old.metrics != self.role.metrics {
             self.said = self.levels(now);
         }
+        self.discard_false_score();
         self.choose_baselines(now);
     }
 
@@ -187,6 +192,7 @@ impl Logbook {
 
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
+        let values = &self.score_source.note(values);
         self.has_succeeded = true;
         self.given.extend(values.iter().map(|(name, _)| Tag::of_metric(name)));
         if self.is_still_low && now >= self.recovers_until {
@@ -206,6 +212,7 @@ impl Logbook {
         let score = Tag::of_metric(Metric::SCORE);
         let is_watched = |metric| metric == score || self.role.measured.contains(&metric);
         self.samples.push(now, values, self.memory(), is_watched);
+        self.discard_false_score();
         if self.has_lost_a_metric(now) {
             self.note_failed_sample(now);
         }
@@ -337,13 +344,7 @@ impl Logbook {
             slot_s: slot_s as u8,
             faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
-            series: self
-                .role
-                .metrics
-                .iter()
-                .filter(|it| !self.is_false_score(it.0))
-                .filter_map(series)
-                .collect(),
+            series: self.role.metrics.iter().filter_map(series).collect(),
             lost: self.lost.clone(),
         }
     }

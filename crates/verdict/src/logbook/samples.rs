@@ -75,10 +75,8 @@ impl Samples {
         self.metrics.keys().filter_map(|&metric| Some((metric, self.mean(metric, from)? as f32))).collect()
     }
 
-    /// Whether `health` gives just these two metrics, and they have been equal in every run.
-    pub fn are_one(&self, metrics: [Tag; 2]) -> bool {
-        let [one, other] = metrics.map(|it| self.metrics.get(&it).map(|kept| &kept.recent));
-        self.metrics.len() == 2 && one.is_some() && one == other
+    pub fn remove(&mut self, metric: Tag) {
+        self.metrics.remove(&metric);
     }
 
     /// Forgets the values from this span, in which a version that has since been left was still settling.

@@ -146,7 +146,7 @@ fn a_metric_that_is_named_after_a_boat_has_switched_is_judged_on_it_too() {
         voyage.metrics.push(lower("latency", 20.0));
         voyage.stage(2, 6, &[6], Style::ByHand);
         voyage.sail_with(320, |boat| latencies(&[40.0, if boat.id.0 == 6 { 40.0 } else { latency }])(boat));
-        assert_eq!(voyage.verdict(2) == Verdict::Promote, latency == 40.0);
+        assert_eq!(voyage.verdict(2) == Verdict::Promote, latency == 40.0, "at a latency of {latency}");
     }
 }
 
@@ -177,17 +177,62 @@ fn canaries_that_were_drawn_by_lot_may_begin_to_give_a_score() {
     }
 }
 
+/// What the parser makes of `miss_rate = 0.2`.
+fn lone_miss_rate(value: f64) -> Vec<(&'static str, f64)> {
+    let names = ["miss_rate", Metric::SCORE, Metric::SCORE_IS_A_COPY].into_iter();
+    names.take(if value > 1.0 { 1 } else { 3 }).map(|it| (it, value)).collect()
+}
+
 #[test]
 fn a_lone_metric_in_which_lower_is_better_is_no_score() {
-    for on_two in [0.05, 0.4] {
+    for (once, on_two) in [(0.2, 0.05), (0.2, 0.4), (1.2, 0.05), (1.2, 0.4)] {
         let mut voyage = Voyage::new(12);
-        let health = |boat: &Vessel| {
-            [Metric::SCORE, "miss_rate"].map(|it| (it, by_version(&[0.2, on_two])(boat))).to_vec()
-        };
+        let health = |boat: &Vessel| lone_miss_rate(by_version(&[0.2, on_two])(boat));
         voyage.metrics.push(lower("miss_rate", 0.03));
         voyage.sail_with(600, health);
+        voyage.sail_with(10, |_| lone_miss_rate(once));
         voyage.pin(2, CANARIES);
-        voyage.sail_with(320, health);
+        for _ in 0..32 {
+            voyage.sail_with(10, health);
+            assert!(on_two > 0.2 || !voyage.is_sick(2), "after one sample of {once}");
+        }
         assert_verdict(&voyage, 2, on_two < 0.2);
     }
+}
+
+#[test]
+fn a_true_score_counts_even_if_it_equals_the_other_metric() {
+    let mut voyage = Voyage::new(12);
+    let health = |boat: &Vessel| vec![(Metric::SCORE, by_version(&[WELL, 0.0])(boat)), ("errors", 0.0)];
+    voyage.metrics.push(lower("errors", 1.0));
+    voyage.sail_with(600, health);
+    voyage.pin(2, CANARIES);
+    voyage.sail_with(400, health);
+    assert_verdict(&voyage, 2, false);
+}
+
+#[test]
+fn a_release_that_gives_up_a_true_score_for_a_lone_metric_does_not_pass() {
+    let mut voyage = Voyage::new(12);
+    voyage.metrics.push(lower("miss_rate", 0.03));
+    voyage.sail_with(600, |_| vec![(Metric::SCORE, WELL), ("miss_rate", 0.2)]);
+    voyage.pin(2, CANARIES);
+    voyage.sail_with(400, |boat| match boat.version {
+        1 => vec![(Metric::SCORE, WELL), ("miss_rate", 0.2)],
+        _ => lone_miss_rate(0.2),
+    });
+    assert_ne!(voyage.verdict(2), Verdict::Promote);
+}
+
+#[test]
+fn a_lone_metric_that_is_named_late_leaves_no_score_to_wait_for() {
+    let mut voyage = Voyage::new(12);
+    (1..=12).for_each(|boat| voyage.start_afresh(boat));
+    voyage.sail_with(600, |_| lone_miss_rate(0.2));
+    voyage.pin(2, CANARIES);
+    voyage.sail_with(320, |_| lone_miss_rate(0.2));
+    voyage.metrics.push(lower("miss_rate", 0.03));
+    voyage.stage_all(2);
+    voyage.sail_with(320, |_| lone_miss_rate(0.2));
+    assert_verdict(&voyage, 2, true);
 }

@@ -81,6 +81,14 @@ impl Voyage {
         logbook.note_load(now, *version);
     }
 
+    /// The boat starts again with an empty logbook.
+    pub fn start_afresh(&mut self, number: u16) {
+        let Vessel { id, version, logbook, .. } = &mut self.boats[usize::from(number) - 1];
+        *logbook = Logbook::new(time(self.now), *id, Some(seconds(10)), Saved::default());
+        logbook.set_clock(time(self.now), Clock(self.now));
+        logbook.note_load(time(self.now), *version);
+    }
+
     pub fn running(&self, version: u64) -> Vec<u16> {
         self.boats.iter().filter(|boat| boat.version == version).map(|boat| boat.id.0).collect()
     }
