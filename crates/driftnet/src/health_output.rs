@@ -23,6 +23,7 @@ const TROUBLE: [&str; 6] = ["error", "exception", "exit", "fail", "fatal", "warn
 pub struct HealthOutput {
     /// Each metric that was named, with its value as it was printed.
     values: BTreeMap<String, String>,
+    score_is_a_copy: bool,
     last_line: String,
 }
 
@@ -30,7 +31,15 @@ impl HealthOutput {
     pub fn parse(printed: &str) -> Self {
         let text = printed.trim_start_matches('\u{feff}').trim();
         let last_line = text.rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
-        Self { values: trailing_json(text).unwrap_or_else(|| trailing_words(text)), last_line }
+        let (values, score_is_a_copy) =
+            trailing_json(text).map_or_else(|| trailing_words(text), |it| (it, false));
+        Self { values, score_is_a_copy, last_line }
+    }
+
+    /// What the node is told: the metrics, and a mark if the score only repeats the other.
+    pub fn sample(&self) -> BTreeMap<String, f64> {
+        let mark = self.score_is_a_copy.then(|| (Metric::SCORE_IS_A_COPY.to_owned(), 1.0));
+        self.metrics().into_iter().chain(mark).collect()
     }
 
     /// The metrics that could be read.
@@ -75,7 +84,8 @@ fn trailing_json(text: &str) -> Option<BTreeMap<String, String>> {
 }
 
 /// The pairs that the text ends with, and its last word if that is a score. Of two values for a name, the later counts.
-fn trailing_words(text: &str) -> BTreeMap<String, String> {
+/// Also returns whether the score is a copy.
+fn trailing_words(text: &str) -> (BTreeMap<String, String>, bool) {
     let text = text.replace(" %", "%").replace("\u{a0}%", "%");
     let joined = text.replace(" =", "=").replace("= ", "=");
     let line = |text: &str| text.rfind(['\n', '\r']).map_or(0, |at| at + 1);
@@ -96,10 +106,12 @@ fn trailing_words(text: &str) -> BTreeMap<String, String> {
         |word: &&str| is_fraction(word) && number(word).is_some_and(|it| (0.0..=1.0).contains(&it));
     if let Some(last) = text.split_whitespace().next_back().filter(is_score)
         && values.values().eq([last])
+        && !values.contains_key(SCORE)
     {
-        values.entry(SCORE.to_owned()).or_insert_with(|| last.to_owned());
+        values.insert(SCORE.to_owned(), last.to_owned());
+        return (values, true);
     }
-    values
+    (values, false)
 }
 
 /// Whether a number is a score if these words come before it on its line. Error messages end in numbers too.
@@ -157,6 +169,16 @@ mod tests {
 
     fn metrics(printed: &str) -> Vec<(String, f64)> {
         HealthOutput::parse(printed).metrics().into_iter().collect()
+    }
+
+    #[test]
+    fn only_a_copied_score_is_marked() {
+        for printed in
+            ["miss_rate = 0.2", "score = 0.2", "score=0.2 miss_rate=0.2", "miss_rate=0.2 0.2", "0.2"]
+        {
+            let is_marked = HealthOutput::parse(printed).sample().contains_key(Metric::SCORE_IS_A_COPY);
+            assert_eq!(is_marked, printed == "miss_rate = 0.2", "{printed:?}");
+        }
     }
 
     #[test]

@@ -176,7 +176,7 @@ impl Exit {
             Err(failure) => return (BTreeMap::new(), Some(failure)),
         };
         let complaint = output.complaint(wanted).inspect(|why| complain(&self.call, why));
-        (output.metrics(), complaint.map(|line| Failure { exit_status: Some(0), line, ran: true }))
+        (output.sample(), complaint.map(|line| Failure { exit_status: Some(0), line, ran: true }))
     }
 }
 
