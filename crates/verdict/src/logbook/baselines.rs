@@ -72,12 +72,13 @@ impl Logbook {
                 baseline.means.extend(missed.map(|mean| (tag, mean as f32)));
             }
             let measured_on = baseline.version;
+            let earlier = |it| self.level_before(measured_on, it);
             if self.role.staging_of(measured_on).is_none()
-                && baseline.keep_what_was_better(|it| self.level_before(measured_on, it), &staging.metrics)
+                && let Some(gain) = baseline.keep_what_was_better(earlier, &staging.metrics)
                 && self.saved.version == Some(staging.version)
             {
-                // What the boat lacks of the earlier level, it had lost before it switched.
-                self.saved.fell_at_s.get_or_insert(0);
+                // What the boat lacks of the earlier level, it had lost before it switched. Less than a drop is no fall.
+                self.saved.fell_at_s = self.saved.fell_at_s.or((gain <= -1.0).then_some(0));
                 self.saved.past.inherited_gain = None;
             }
             self.has_changed |= baseline != self.saved.baselines[at];
@@ -166,23 +167,23 @@ impl Logbook {
 }
 
 impl Baseline {
-    /// Goes back to the earlier level of each metric that has got worse since. Returns whether any had.
+    /// Goes back to the earlier level of each metric that has got worse since. Returns the worst such gain.
     fn keep_what_was_better(
         &mut self,
         earlier: impl Fn(Tag) -> Option<f64>,
         metrics: &[(Tag, Metric)],
-    ) -> bool {
-        let mut has_gone_back = false;
+    ) -> Option<f64> {
+        let mut worst = None;
         for (tag, mean) in &mut self.means {
             if let Some((_, metric)) = metrics.iter().find(|(it, _)| it == tag)
                 && let Some(before) = earlier(*tag)
                 && metric.gain(before, (*mean).into()) < STEADY_GAIN
             {
+                worst = Some(metric.gain(before, (*mean).into()).min(worst.unwrap_or(0.0)));
                 *mean = before as f32;
                 self.minutes_late = SinceStage::ANOTHER_VERSION;
-                has_gone_back = true;
             }
         }
-        has_gone_back
+        worst
     }
 }

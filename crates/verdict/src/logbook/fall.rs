@@ -6,7 +6,7 @@ use driftnet_base::Time;
 use super::{Logbook, role::Staging, saved::Baseline};
 use crate::{
     constants::{RECOVERY_S, STEADY_GAIN, WINDOW_SLOTS},
-    measurements::Tag,
+    measurements::{SinceStage, Tag},
     odds::is_beyond_noise,
 };
 
@@ -34,9 +34,15 @@ impl Logbook {
         let inherited = self.saved.past.inherited_gain.unwrap_or(gain as f32);
         let has_just_switched =
             self.ran_s(now) <= self.role.settle.as_secs() as u32 + WINDOW_SLOTS[0] * self.slot_s();
+        // A fall that a boat has only by an older version's baseline must not hide what happens in the soak.
+        let soaks_by_older_levels = self.yardstick().is_some_and(|(staging, baseline)| {
+            baseline.minutes_late == SinceStage::ANOTHER_VERSION && self.ran_s(now) <= staging.soak_s
+        });
         let begins_at = match self.saved.fell_at_s {
             None => -1.0,
-            Some(0) if has_just_switched => COLLAPSE * f64::from(inherited).min(-1.0),
+            Some(0) if has_just_switched || soaks_by_older_levels => {
+                COLLAPSE * f64::from(inherited).min(-1.0)
+            }
             Some(_) => f64::NEG_INFINITY,
         };
         let stands_out = || {

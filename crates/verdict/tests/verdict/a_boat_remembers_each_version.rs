@@ -48,6 +48,21 @@ fn a_rollback_takes_a_version_that_every_boat_ran_out_of_the_next_ones_baseline(
 }
 
 #[test]
+fn a_rollback_of_the_version_before_excuses_no_fall_in_the_soak() {
+    for (on_two, later) in [(0.93, 0.1), (0.93, 0.88), (0.9, 0.1), (0.93, 0.93), (0.9, 0.9)] {
+        let mut voyage = Voyage::new(8);
+        voyage.stage_all(2);
+        voyage.sail(400, |_| WELL);
+        voyage.sail(900, |_| on_two);
+        voyage.stage_all(3);
+        voyage.sail(10, |_| on_two);
+        voyage.roll_back(2);
+        voyage.sail(150, |_| on_two);
+        assert_eq!(voyage.recalls(3, 400, |_| later), later < on_two, "from {on_two} to {later}");
+    }
+}
+
+#[test]
 fn nor_do_the_other_boats_of_a_sick_release_lower_the_baseline_of_its_fix() {
     for on_three in [0.1, WELL] {
         let (mut voyage, scores) = (Voyage::new(12), [WELL, 0.1, on_three]);
