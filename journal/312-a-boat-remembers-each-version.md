@@ -11,7 +11,7 @@ doubt. Reports are unchanged, and the stints are stored where 0.2.0 does not loo
 | Later news | What the boat does |
 |---|---|
 | The version of its baseline is rolled back | It goes back to the stint before, where that was better. |
-| A stage names a new metric | It finds the earlier level in a stint. |
+| A stage names a new metric | For a later release, it finds the earlier level in a stint. Doing so for the running one was [undone](bugs/6.51-a-late-metric-blames-the-weather.md). |
 | It reverts | It takes up that stint's soak and fall. |
 | A newer release is staged | Nothing. A fall is measured from the baseline of the version that runs. |
 

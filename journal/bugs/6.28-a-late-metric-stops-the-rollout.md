@@ -21,3 +21,8 @@ other metrics, so most of the later boats must show the new one.
 
 **What is left.** If only the earlier boats are sick in the new metric, the stage is held and not recalled, since the
 other boats have no baseline from that time. If no boat has a baseline, the stage waits for `promote`.
+
+**Partly undone.** The baseline from the version before caused [6.51](6.51-a-late-metric-blames-the-weather.md), and is
+gone. A good rollout still completes, since the later boats answer for the metric. But the earlier boats are not judged
+by it, so a stage passes if only they are sick in it, and the first test above is an expected failure. A metric that is
+named after every boat has switched holds the stage until `promote`.

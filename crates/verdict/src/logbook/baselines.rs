@@ -58,19 +58,13 @@ impl Logbook {
         self.mend_baselines();
     }
 
-    /// Applies what the boat has learnt since it measured its own baselines: that a release also watches another metric,
-    /// or that the version on which it measured is rolled back.
+    /// Takes a version that is rolled back out of the boat's own baselines.
     fn mend_baselines(&mut self) {
         for staging in &self.role.stagings {
             let Some(at) = self.saved.baselines.iter().position(|it| it.stage == staging.stage()) else {
                 continue;
             };
             let mut baseline = self.saved.baselines[at].clone();
-            let stint = self.saved.past.stints.iter().find(|it| Some(it.version) == baseline.version);
-            for &(tag, _) in &staging.metrics {
-                let missed = stint.filter(|_| baseline.mean(tag).is_none()).and_then(|it| it.mean(tag));
-                baseline.means.extend(missed.map(|mean| (tag, mean as f32)));
-            }
             let measured_on = baseline.version;
             let earlier = |it| self.level_before(measured_on, it);
             if self.role.staging_of(measured_on).is_none()

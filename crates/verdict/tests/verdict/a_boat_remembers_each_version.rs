@@ -153,6 +153,20 @@ fn a_revert_takes_up_the_first_soak_of_a_sick_version() {
 }
 
 #[test]
+fn a_metric_that_is_named_late_does_not_blame_the_weather_on_the_earlier_boats() {
+    let mut voyage = Voyage::new(12);
+    voyage.pin(2, CANARIES);
+    voyage.sail_with(320, latencies(&[40.0, 40.0]));
+    voyage.sail_with(320, latencies(&[90.0, 90.0]));
+    voyage.metrics.push(lower("latency", 20.0));
+    voyage.stage_all(2);
+    voyage.sail_with(320, latencies(&[90.0, 90.0]));
+    assert_verdict(&voyage, 2, true);
+}
+
+/// See journal/bugs/6.28.
+#[test]
+#[should_panic(expected = "at a latency of 400")]
 fn a_metric_that_is_named_after_a_boat_has_switched_is_judged_on_it_too() {
     for latency in [40.0, 400.0] {
         let mut voyage = Voyage::new(10);
