@@ -331,6 +331,9 @@ impl Logbook {
         let baselines = &self.saved.baselines;
         let slot_s = self.reported_slot_s(now);
         let end = self.clock.last_beat(now, slot_s, 0);
+        // Shore takes a baseline with no value since for a `health` that cannot be started. This one prints other things.
+        let gives_others =
+            self.has_succeeded && !self.role.metrics.iter().any(|it| self.given.contains(&it.0));
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
             Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, slot_s))
@@ -344,7 +347,7 @@ impl Logbook {
             slot_s: slot_s as u8,
             faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
-            series: self.role.metrics.iter().filter_map(series).collect(),
+            series: self.role.metrics.iter().filter(|_| !gives_others).filter_map(series).collect(),
             lost: self.lost.clone(),
         }
     }

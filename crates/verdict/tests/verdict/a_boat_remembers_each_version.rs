@@ -87,6 +87,18 @@ fn a_score_that_went_with_a_restart_holds_a_stage_and_is_no_fault_of_the_model()
 }
 
 #[test]
+fn nor_is_it_taken_for_a_health_command_that_cannot_be_started() {
+    let mut voyage = Voyage::new(8);
+    voyage.stage_all(2);
+    voyage.sail(60, |_| WELL);
+    (1..=8).for_each(|boat| voyage.crash(boat));
+    for _ in 0..60 {
+        voyage.sail_with(10, |_| vec![("scor", WELL)]);
+        assert!(!voyage.is_sick(2) && voyage.verdict(2) != Verdict::Promote, "{:?}", voyage.verdict(2));
+    }
+}
+
+#[test]
 fn a_storm_that_got_one_version_rolled_back_does_not_recall_the_next() {
     let mut voyage = Voyage::new(12);
     voyage.stage_all(2);
