@@ -10,5 +10,6 @@ mod fleet;
 mod healthy_must_be_shown;
 mod lots_are_fair;
 mod one_version_answers_for_no_other;
+mod open_bugs;
 mod shore_judges;
 mod voyage;

@@ -1,0 +1,14 @@
+# A squall over the pinned canaries of a complete rollout recalls it
+
+**Found by** an independent check of the verdict, on real daemons.
+
+**How it showed.** Three neighbours were pinned as the first stage. After the rollout was complete, a squall covered
+them and six more of 32 boats, and shore recalled the version.
+
+**Cause.** The rule for a late fall of most of a stage (`verdict`, `beside.rs`) takes a pinned stage for one that was
+drawn by lot.
+
+**Fix.** None has been tried.
+
+**Test.** `a_squall_over_pinned_canaries_recalls_no_complete_rollout`, in `verdict`, `open_bugs`, is an expected
+failure.
