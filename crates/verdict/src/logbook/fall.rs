@@ -5,9 +5,8 @@ use driftnet_base::Time;
 
 use super::{Logbook, role::Staging, saved::Baseline};
 use crate::{
-    Better, Metric,
     constants::{RECOVERY_S, STEADY_GAIN, WINDOW_SLOTS},
-    measurements::Tag,
+    measurements::{SinceStage, Tag},
     odds::is_beyond_noise,
 };
 
@@ -35,9 +34,15 @@ impl Logbook {
         let inherited = self.saved.past.inherited_gain.unwrap_or(gain as f32);
         let has_just_switched =
             self.ran_s(now) <= self.role.settle.as_secs() as u32 + WINDOW_SLOTS[0] * self.slot_s();
+        // A fall that a boat has only by an older version's baseline must not hide what happens in the soak.
+        let soaks_by_older_levels = self.yardstick().is_some_and(|(staging, baseline)| {
+            baseline.minutes_late == SinceStage::ANOTHER_VERSION && self.ran_s(now) <= staging.soak_s
+        });
         let begins_at = match self.saved.fell_at_s {
             None => -1.0,
-            Some(0) if has_just_switched => COLLAPSE * f64::from(inherited).min(-1.0),
+            Some(0) if has_just_switched || soaks_by_older_levels => {
+                COLLAPSE * f64::from(inherited).min(-1.0)
+            }
             Some(_) => f64::NEG_INFINITY,
         };
         let stands_out = || {
@@ -85,18 +90,9 @@ impl Logbook {
         values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
     }
 
-    /// A lone `miss_rate = 0.2` is also read as a score. It is none if a stage says that a lower value is better.
-    pub(super) fn is_false_score(&self, metric: Tag) -> bool {
-        let is_the_same = |(tag, it): &(Tag, Metric)| {
-            it.better == Better::Lower && *tag != metric && self.samples.are_one([metric, *tag])
-        };
-        metric == Tag::of_metric(Metric::SCORE) && self.role.metrics.iter().any(is_the_same)
-    }
-
     fn worst(&self, level_of: impl Fn(Tag) -> Option<f64>) -> Option<Loss> {
         let (staging, baseline) = self.yardstick()?;
-        let metrics = staging.metrics.iter().filter(|(tag, _)| !self.is_false_score(*tag));
-        let losses = metrics.filter_map(|(tag, metric)| {
+        let losses = staging.metrics.iter().filter_map(|(tag, metric)| {
             let (before, level) = (baseline.mean(*tag)?, level_of(*tag)?);
             Some(Loss { metric: *tag, gain: metric.gain(before, level), change: level - before })
         });
