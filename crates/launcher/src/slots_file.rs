@@ -42,20 +42,24 @@ impl SlotsFile {
     /// To remove the file is the operator's way to start afresh.
     pub fn read(&self) -> Reading<Slots> {
         match self.read_each() {
-            [Reading::Absent, _] if self.is_marked() => Reading::Found(Slots::default()),
-            [Reading::Found(Memo { serial: 0, value }), _] if self.is_marked() => Reading::Found(value),
+            [Reading::Absent, _] if self.is_removed() => Reading::Found(Slots::default()),
+            [Reading::Found(Memo { serial: 0, value }), _] if self.has(MARK) == Some(true) => {
+                Reading::Found(value)
+            }
             [own, copy] => own.or_copy(copy, |memo| memo.serial).parse(|memo| Some(memo.value)),
         }
     }
 
+    /// Another boat's file reads as absent too, but nobody has removed it, and the mark beside it is that boat's.
     pub fn is_removed(&self) -> bool {
-        self.read_each()[0] == Reading::Absent && self.is_marked()
+        self.has(NAME) == Some(false) && self.has(MARK) == Some(true)
     }
 
-    fn is_marked(&self) -> bool {
-        let ((done, answer), mark) = (mpsc::channel(), self.data.join(MARK));
-        thread::spawn(move || done.send(mark.exists()));
-        answer.recv_timeout(timers::SLOTS_TIMEOUT).unwrap_or(false)
+    /// `None` if the data folder does not say.
+    fn has(&self, name: &str) -> Option<bool> {
+        let ((done, answer), file) = (mpsc::channel(), self.data.join(name));
+        thread::spawn(move || done.send(file.try_exists().ok()));
+        answer.recv_timeout(timers::SLOTS_TIMEOUT).ok()?
     }
 
     fn read_each(&self) -> [Reading<Memo<Slots>>; 2] {
