@@ -22,18 +22,35 @@ use super::{spawn_thread, timers};
 use crate::config::{Config, Detector};
 
 const FILE: &str = "detectors.json";
+const MOST_EARLIER: usize = 8;
+
+/// A detector's commands, and the config that wrote them out.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Given {
+    #[serde(flatten)]
+    detector: Detector,
+    /// The signed manifest of that config's release. It is empty for the boat's own file.
+    #[serde(default)]
+    source: Vec<u8>,
+}
+
+impl Given {
+    fn controls_as(&self, other: &Detector) -> bool {
+        let Detector { activate, activate_folder, stop, .. } = &self.detector;
+        (activate, activate_folder, stop) == (&other.activate, &other.activate_folder, &other.stop)
+    }
+}
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Entries {
     /// `None` for a track on which the boat has only moved `current`.
-    commands: BTreeMap<TrackName, Option<Detector>>,
+    commands: BTreeMap<TrackName, Option<Given>>,
     /// Newer commands that have been begun, and never seen to work. They must not outlast the config that brought them.
     #[serde(default)]
-    unproven: BTreeMap<TrackName, Detector>,
-    /// The signed manifest of the config release under which each track's commands were last written out. It is empty for
-    /// the boat's own file.
+    unproven: BTreeMap<TrackName, Given>,
+    /// What `commands` has held before, oldest first, to return to if its source is withdrawn.
     #[serde(default)]
-    sources: BTreeMap<TrackName, Vec<u8>>,
+    earlier: BTreeMap<TrackName, Vec<Given>>,
     /// Every name that the boat has had as it ran commands. Their processes bear it, and a nameplate can be damaged.
     #[serde(default)]
     names: BTreeSet<String>,
@@ -53,9 +70,36 @@ struct State {
     /// The tracks that this run has noted. Until there is one, the places may be another daemon's to write.
     noted: BTreeSet<TrackName>,
     writer: Option<MemoWriter>,
+    /// What this run's config writes out.
+    written: BTreeMap<TrackName, Given>,
+    trust: Option<Trust>,
 }
 
 impl State {
+    /// Commands that this run's config does not write out were inherited, and keep their source.
+    fn with_source(&self, track: TrackName, detector: Detector) -> Given {
+        let proven = self.entries.commands.get(&track).and_then(Option::as_ref);
+        let known = [self.written.get(&track), proven, self.entries.unproven.get(&track)];
+        let same = known.into_iter().flatten().find(|it| it.controls_as(&detector));
+        Given { source: same.map(|it| it.source.clone()).unwrap_or_default(), detector }
+    }
+
+    /// Commands that came under a release which a rotation has withdrawn may be a thief's, and are not inherited.
+    fn drop_withdrawn(&mut self) {
+        let Some(trust) = &self.trust else { return };
+        let stands = |it: &Given| trust.withdrawn(&it.source).is_none();
+        let Entries { commands, unproven, earlier, .. } = &mut self.entries;
+        unproven.retain(|_, it| stands(it));
+        earlier.values_mut().for_each(|all| all.retain(stands));
+        for (track, proven) in commands {
+            if let Some(withdrawn) = proven.take_if(|it| !stands(it)) {
+                *proven = earlier.get_mut(track).and_then(Vec::pop);
+                // The launcher may have started this run on that very release.
+                self.written.entry(*track).or_insert(withdrawn);
+            }
+        }
+    }
+
     fn save(&self) -> Option<Saving> {
         self.writer.as_ref().filter(|_| !self.noted.is_empty()).map(|writer| writer.save(FILE, &self.entries))
     }
@@ -89,12 +133,12 @@ impl DetectorRecord {
 
     /// The commands with which the track's detector was last loaded.
     pub fn commands(&self, track: TrackName) -> Option<Detector> {
-        self.state().entries.commands.get(&track)?.clone()
+        self.state().entries.commands.get(&track)?.as_ref().map(|it| it.detector.clone())
     }
 
     /// The commands that were last run to load it, whether or not they worked.
     pub fn latest_commands(&self, track: TrackName) -> Option<Detector> {
-        let unproven = self.state().entries.unproven.get(&track).cloned();
+        let unproven = self.state().entries.unproven.get(&track).map(|it| it.detector.clone());
         unproven.or_else(|| self.commands(track))
     }
 
@@ -108,28 +152,38 @@ impl DetectorRecord {
     ) -> Option<Saving> {
         let state = &mut *self.state();
         let before = state.entries.clone();
+        let given = commands.map(|it| state.with_source(track, it));
         let proven = state.entries.commands.entry(track).or_default();
         state.entries.unproven.remove(&track);
-        match commands {
-            Some(new) if !has_ended && proven.as_ref() != Some(&new) => {
+        match given {
+            Some(new) if !has_ended && proven.as_ref().is_none_or(|it| it.detector != new.detector) => {
                 _ = state.entries.unproven.insert(track, new)
             }
-            commands => *proven = commands,
+            Some(new) => {
+                let earlier = state.entries.earlier.entry(track).or_default();
+                earlier.extend(proven.take());
+                earlier.retain(|it| it.source != new.source);
+                earlier.drain(..earlier.len().saturating_sub(MOST_EARLIER));
+                *proven = Some(new);
+            }
+            None => *proven = None,
         }
         let is_news = state.entries != before;
         // Each run saves once even with no news, since one place may have lost its copy.
         (state.noted.insert(track) || is_news).then(|| state.save())?.filter(|_| is_news)
     }
 
-    /// Call at a start, with the config as it is written and the manifest of its release. Commands that came under a release
-    /// which a rotation has withdrawn may be a thief's, and are not inherited.
-    pub fn note_source(&self, config: &Config, manifest: &[u8], trust: &Trust) {
-        let Entries { commands, sources, .. } = &mut self.state().entries;
-        for (track, _) in sources.iter().filter(|(_, source)| trust.withdrawn(source).is_some()) {
-            commands.entry(*track).and_modify(|recorded| *recorded = None);
-        }
+    /// Call at a start, with the config as it is written and its source, if that is known.
+    pub fn note_source(&self, config: &Config, source: Option<&[u8]>, trust: &Trust) {
+        let state = &mut *self.state();
         let written = config.tracks.iter().filter(|(_, detector)| detector.activate.is_some());
-        sources.extend(written.map(|(&track, _)| (track, manifest.to_vec())));
+        state.written = written
+            .filter_map(|(&track, it)| {
+                Some((track, Given { detector: it.clone(), source: source?.to_vec() }))
+            })
+            .collect();
+        state.trust = Some(trust.clone());
+        state.drop_withdrawn();
     }
 
     /// Adds this name, and returns all that the boat has had.
@@ -171,8 +225,8 @@ impl DetectorRecord {
             if serial > state.serial {
                 state
                     .entries
-                    .sources
-                    .extend(value.sources.into_iter().filter(|(it, _)| !state.noted.contains(it)));
+                    .earlier
+                    .extend(value.earlier.into_iter().filter(|(it, _)| !state.noted.contains(it)));
                 state.entries.unproven.retain(|track, _| state.noted.contains(track));
                 state
                     .entries
@@ -180,6 +234,7 @@ impl DetectorRecord {
                     .extend(value.unproven.into_iter().filter(|(track, _)| !state.noted.contains(track)));
             }
             state.serial = state.serial.max(serial);
+            state.drop_withdrawn();
             state.save();
         }
         state.unread -= 1;

@@ -61,11 +61,12 @@ pub fn guard<T>(
         let data = Data::open_aboard(config, SECOND_PLACE);
         at_risk(config, &data).into_iter().for_each(|tracks| _ = guard.at_risk.set(tracks));
         guard.record.wait_until_read();
-        if let Some(Data { contents, .. }) = data.as_ref().ok().filter(|_| !is_partial) {
+        if let Ok(Data { contents, .. }) = &data {
             let is_running =
                 |it: &&Verified<Record>| slot.is_some() && it.content.release().and_then(slot_of) == slot;
             let manifest = contents.records.iter().find(is_running).map(|it| &it.bytes[..]);
-            guard.record.note_source(config, manifest.unwrap_or_default(), &contents.trust);
+            let source = if slot.is_some() { manifest } else { Some(&[][..]) };
+            guard.record.note_source(config, source, &contents.trust);
         }
         let result = data
             .and_then(|data| start(&guard.record.complete(config, is_partial), guard.record.clone(), data));

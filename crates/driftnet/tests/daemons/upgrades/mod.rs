@@ -4,6 +4,7 @@
 mod a_boat_goes_back;
 mod a_boat_keeps_what_it_has_earned;
 mod a_fleet_upgrades_itself;
+mod a_good_config_is_not_lost_with_another;
 mod a_power_cut_strands_no_boat;
 mod no_detector_is_lost_on_the_way;
 mod no_one_file_breaks_a_promise;
