@@ -129,6 +129,20 @@ fn a_track_with_no_model_runs_its_first_only_under_a_stage_and_stops_it_at_a_rol
 }
 
 #[test]
+fn a_first_model_is_tried_again_while_its_detector_is_down() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let down_twice = "activate = 'echo >> tries; [ $(wc -l < tries) -gt 2 ] || exit 1; ";
+    harbour.configure("auk", &HOOKS.replace("activate = '", down_twice));
+    harbour.start_all();
+    harbour.ok("new-track sorter --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    harbour.wait_until("it has none", || harbour.status("auk")["tracks"]["sorter"]["running"] == 1);
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_until("the second try", || harbour.read("auk/tries").len() >= 2);
+    harbour.wait_sorting("auk", 2);
+}
+
+#[test]
 fn a_new_track_that_fails_leaves_no_bundle_and_can_be_repeated() {
     let harbour = Harbour::running(&["auk"]);
     for (track, file, is_refused) in [("sorter", "amendments", true), ("porter", "porter.track", false)] {

@@ -4,6 +4,9 @@
 //! down, and the new version gets another try once it is back. A version that knocks the detector over looks the same,
 //! so the tries are few. A failed `activate` is held against a version only once the control has loaded: until then the
 //! computer may just be going down.
+//!
+//! A track's first model has no control, since the blank model before it is never given to the detector. Only time tells
+//! its failure from an outage, so it gets more tries, and is blamed after the last.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,6 +17,7 @@ use super::{Activator, Installed, timers};
 use crate::output::{Event, Outputs};
 
 const MOST_TRIES: u32 = 3;
+const MOST_TRIES_WITH_NO_CONTROL: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Retries {
@@ -39,6 +43,8 @@ enum Control {
     Awaited,
     Refused,
     Loaded,
+    /// The old version is the blank model, whose load shows nothing.
+    Blank,
 }
 
 impl Retries {
@@ -50,7 +56,7 @@ impl Retries {
         self.open.retain_mut(|failure| {
             let tries = self.tried.entry(failure.release.id()).or_default();
             let is_open = failure.judge(now, out, installed, activator, *tries);
-            if is_open && *tries < MOST_TRIES {
+            if is_open && *tries < failure.most_tries() {
                 let wait = backoff(timers::VERSION_RETRY, *tries, Duration::MAX);
                 *tries += u32::from(failure.excuse(now, out, installed, activator, self.unscored, wait));
             }
@@ -60,6 +66,10 @@ impl Retries {
 }
 
 impl LoadFailure {
+    fn most_tries(&self) -> u32 {
+        if self.control == Control::Blank { MOST_TRIES_WITH_NO_CONTROL } else { MOST_TRIES }
+    }
+
     /// Returns whether the failure is still open.
     fn judge(
         &mut self,
@@ -69,18 +79,24 @@ impl LoadFailure {
         activator: &Activator,
         tries: u32,
     ) -> bool {
-        let Self { release, at, down_at, control } = self;
-        if *control == Control::Awaited && activator.is_down() {
-            *control = Control::Refused;
+        let release = &self.release;
+        if self.control == Control::Awaited && activator.is_down() {
+            self.control = Control::Refused;
         }
-        if *control != Control::Loaded && activator.running().is_some() {
-            if installed.is_given_up(release) && (*control == Control::Awaited || tries == MOST_TRIES) {
+        if let Control::Awaited | Control::Refused = self.control {
+            let Some(old) = activator.running() else { return installed.is_given_up(release) };
+            // A failed `check` is blamed already, and needs no control.
+            let is_blank = old.model == Release::blank().model && !installed.has_failed(release);
+            let was_up = self.control == Control::Awaited && !is_blank;
+            self.control = if is_blank { Control::Blank } else { Control::Loaded };
+            self.down_at = self.down_at.or(is_blank.then_some(now));
+            if installed.is_given_up(release) && (was_up || tries >= self.most_tries()) {
                 installed.blame(out, release);
             }
-            *control = Control::Loaded;
         }
-        let is_final = tries == MOST_TRIES || down_at.is_none() && now - *at > timers::DETECTOR_DOWN_WINDOW;
-        installed.is_given_up(release) && !(is_final && *control == Control::Loaded)
+        let is_final = tries >= self.most_tries()
+            || self.down_at.is_none() && now - self.at > timers::DETECTOR_DOWN_WINDOW;
+        installed.is_given_up(release) && !is_final
     }
 
     /// Gives the version another try once a detector that was down has been back for `wait`, and returns whether it has.
