@@ -29,7 +29,7 @@ pub(crate) struct Flaws {
     /// Empty folders that are missing.
     absent: Vec<PathBuf>,
     /// A file is missing, has the wrong length, or is a symlink.
-    incomplete: bool,
+    pub incomplete: bool,
     /// A symlink stands for one of its folders. The bytes behind it may be the only sound ones, so it is not
     /// removed, and nothing is written through it.
     pub diverted: bool,

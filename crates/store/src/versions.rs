@@ -76,8 +76,21 @@ impl Store {
 
     /// The version that `current` leads to, if that is not rolled back and still verifies.
     pub fn verify_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
-        let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false))?;
-        (!contents.must_not_run(current) && self.verify(current).is_ok()).then_some(current)
+        self.allowed_current(contents).filter(|current| self.verify(current).is_ok())
+    }
+
+    /// As [`Self::verify_current`], but overlooks what a store that may write would put right, such as an added file.
+    pub fn verify_signed_files_of_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
+        let current = self.allowed_current(contents)?;
+        let index = twice(|| self.index_or_rescan(current)).ok()?;
+        self.read_blocks(current, &index).ok()?;
+        let flaws = twice(|| self.flaws(current, &index)).ok()?;
+        (!flaws.incomplete && !flaws.diverted).then_some(current)
+    }
+
+    fn allowed_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
+        let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false));
+        current.filter(|current| !contents.must_not_run(current))
     }
 
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.
@@ -93,9 +106,13 @@ impl Store {
 
     fn verify_blocks(&self, release: &Release) -> Result<(Index, Repairs), JobError> {
         let (index, repairs) = self.open_version(release)?;
-        let files = self.files(release, &index);
-        index.numbered().try_for_each(|(number, _)| self.block(&index, &files, number).map(drop))?;
+        self.read_blocks(release, &index)?;
         Ok((index, repairs))
+    }
+
+    fn read_blocks(&self, release: &Release, index: &Index) -> Result<(), JobError> {
+        let files = self.files(release, index);
+        index.numbered().try_for_each(|(number, _)| self.block(index, &files, number).map(drop))
     }
 
     /// Fails unless every file is there, with its length, and nothing else is.

@@ -55,7 +55,13 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
         .with_context(|| format!("cannot read {}", config.data.display()))?;
-    let current = store.verify_current(of_track(&contents, config.track)?).context(REFUSAL)?;
+    let of_track = of_track(&contents, config.track)?;
+    // This command may change nothing. A daemon that runs the version clears its folder of anything unsigned.
+    let current = match daemon.and_then(|daemon| vouched_for(config, daemon)) {
+        Some(_) => store.verify_signed_files_of_current(of_track),
+        None => store.verify_current(of_track),
+    };
+    let current = current.context(REFUSAL)?;
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
     ensure!(!known.any(|release| release.rolled_back && release.id == current.id().0.to_string()), REFUSAL);

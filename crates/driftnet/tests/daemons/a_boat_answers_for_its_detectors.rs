@@ -287,6 +287,16 @@ fn the_guard_reads_the_model_itself_though_the_daemon_runs() {
 }
 
 #[test]
+fn the_guard_passes_a_sound_model_beside_which_the_detector_left_a_file() {
+    let harbour = on_version_2(&commands(LOAD));
+    // The scrub may remove the file in one of the rounds.
+    for _ in 0..3 {
+        fs::write(harbour.path("auk/data/current/engine.cache"), "x").unwrap();
+        harbour.ok(GUARD);
+    }
+}
+
+#[test]
 fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
     let harbour = on_version_2(&commands(LOAD));
     let wait_held_on = |version| {
