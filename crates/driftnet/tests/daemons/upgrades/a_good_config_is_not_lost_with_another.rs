@@ -34,7 +34,7 @@ fn fail_a_trial(harbour: &Harbour, version: u32) {
     harbour.wait_until("it goes back", || harbour.read("auk/log").contains("went_back"));
 }
 
-/// What a start loads once the config is withdrawn.
+/// What a start loads under config 3, once this other config is withdrawn.
 fn loaded_without(mut harbour: Harbour, version: u32) -> String {
     harbour.at_shore("export records --records-only");
     harbour
@@ -46,7 +46,7 @@ fn loaded_without(mut harbour: Harbour, version: u32) -> String {
     harbour.wait_until("the boat has the rotation", || {
         harbour.status_on("auk", "default")["amendments"] == after
     });
-    harbour.wait_on("auk", CONFIG, version - 1);
+    harbour.wait_on("auk", CONFIG, 3);
     ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
     fs::write(harbour.path("auk/has"), "nothing").unwrap();
     harbour.start_with("auk", launcher());
@@ -69,9 +69,8 @@ fn and_so_does_one_that_worked() {
 
 #[test]
 fn a_failed_trial_does_not_save_the_commands_of_a_withdrawn_config() {
-    let harbour = having_kept(&[&commands_of("thief")]);
-    fail_a_trial(&harbour, 3);
-    harbour.at_shore(&format!("rollback 3 --track {CONFIG}"));
+    let harbour = having_kept(&[&commands_of("thief"), NO_COMMANDS]);
+    fail_a_trial(&harbour, 4);
     assert_eq!(loaded_without(harbour, 2), "nothing");
 }
 
