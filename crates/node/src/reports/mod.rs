@@ -4,7 +4,6 @@
 //! - `reporter` decides when shore needs to hear from the boat, with `rota`, `progress` and `flood_timer`.
 //! - `state` says what the boat runs, and why it is waiting.
 
-mod crashes;
 mod flood_timer;
 mod monitor;
 mod progress;

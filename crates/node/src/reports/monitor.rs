@@ -11,7 +11,6 @@ use driftnet_release::{
 use driftnet_store::Contents;
 
 use super::{
-    crashes::CrashTest,
     sampler::Sampler,
     saved::{Saved, Saver},
     staged::Staged,
@@ -31,8 +30,6 @@ pub(crate) struct Monitor {
     sampler: Sampler,
     pub(super) logbook: Logbook,
     step_back: StepBack,
-    /// The versions whose stages let the boat step back.
-    licensed: Vec<Version>,
     turns: Turns,
     /// The releases that `logbook`, `step_back` and `turns` were last told of, each with the number of its stages.
     followed: Vec<(ReleaseId, usize)>,
@@ -64,7 +61,6 @@ impl Monitor {
             logbook: Logbook::new(now, link.id, sample_every, saved.logbook.clone()),
             step_back: StepBack::new(now, sample_every, saved.trials.clone()),
             turns: Turns::new(now, saved.waited.clone()),
-            licensed: Vec::new(),
             followed: Vec::new(),
             loaded: None,
             has_no_model: false,
@@ -76,7 +72,6 @@ impl Monitor {
         monitor.follow_stages(now, ledger);
         if has_crashed {
             monitor.logbook.note_crash(now);
-            monitor.saved.crash_test.iter_mut().for_each(CrashTest::note_crash);
         }
         installed.set_aside(monitor.set_aside());
         monitor
@@ -100,30 +95,7 @@ impl Monitor {
     }
 
     pub fn set_aside(&self) -> impl Iterator<Item = Version> {
-        let for_crashes = self.saved.crash_test.as_ref().and_then(CrashTest::set_aside);
-        self.step_back.set_aside().map(Version).chain(for_crashes)
-    }
-
-    /// Tests the version that the boat is on for crashes, if its stage lets the boat step back.
-    pub fn weigh_crashes(
-        &mut self,
-        now: Time,
-        ledger: &Ledger,
-        installed: &Installed,
-        activator: &Activator,
-    ) {
-        let Some(on) = installed.last_known_good(ledger) else { return };
-        let test = self.saved.crash_test.take();
-        let version = test.as_ref().map_or(on.version, |it| it.version().max(on.version));
-        if self.licensed.contains(&version) {
-            let mut test = test.filter(|it| it.version() == version).unwrap_or(CrashTest::of(version));
-            let has_way_back = on.version == version && installed.has_way_back(ledger, on);
-            test.review(now, has_way_back, !activator.held_for(now).is_zero());
-            if test.set_aside().is_some() && activator.refuses_any() {
-                test.give_up();
-            }
-            self.saved.crash_test = Some(test);
-        }
+        self.step_back.set_aside().map(Version)
     }
 
     fn follow_stages(&mut self, now: Time, ledger: &Ledger) {
@@ -133,8 +105,6 @@ impl Monitor {
         let versions = staged.iter().map(|it| it.release.version.0.into());
         self.logbook.follow(now, &Vec::from_iter(versions.zip(stages.iter().map(Vec::as_slice))));
         self.step_back.follow(staged.iter().map(|it| (it.release.version.0, it.plan_for(self.boat))));
-        let licensed = staged.iter().filter(|it| it.plan_for(self.boat).step_back);
-        self.licensed = licensed.map(|it| it.release.version).collect();
         let turns = stages.iter().map(|stages| verdict::turn(stages, self.boat));
         self.turns.follow(staged.iter().map(|it| it.release.version).zip(turns));
     }
@@ -143,7 +113,6 @@ impl Monitor {
     pub fn handle_stage(&mut self, now: Time, stage: &Stage) {
         if stage.retry_order().is_some() && stage.includes(self.boat) {
             self.step_back.note_retry(stage.version.0);
-            self.saved.crash_test.take_if(|test| test.version() == stage.version);
             if self.loaded.is_none_or(|loaded| loaded <= stage.version) {
                 self.logbook.note_retry(now);
             }
@@ -245,11 +214,7 @@ impl Monitor {
     }
 
     fn stepped_back(&self) -> Option<SteppedBack> {
-        let for_scores = self
-            .step_back
-            .outcome()
-            .map(|(from, has_helped)| SteppedBack { from: Version(from), has_helped });
-        self.saved.crash_test.as_ref().and_then(CrashTest::outcome).or(for_scores)
+        self.step_back.outcome().map(|(from, has_helped)| SteppedBack { from: Version(from), has_helped })
     }
 
     /// The daemon has been told to end, so the next start follows no crash.

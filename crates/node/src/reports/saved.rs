@@ -8,7 +8,7 @@ use driftnet_release::{Hash, verdict};
 use driftnet_store::{Contents, Job};
 use serde::{Deserialize, Serialize};
 
-use super::{crashes::CrashTest, timers::SAVE_RETRY_DELAY, turns::Waited};
+use super::{timers::SAVE_RETRY_DELAY, turns::Waited};
 use crate::{install::Installed, ledger::Ledger, output::Outputs};
 
 /// The first byte of the file. A hash of the rest follows it.
@@ -21,8 +21,6 @@ pub(super) struct Saved {
     pub logbook: verdict::Saved,
     pub trials: verdict::Trials,
     pub waited: Waited,
-    #[serde(skip)]
-    pub crash_test: Option<CrashTest>,
 }
 
 impl Saved {
@@ -39,17 +37,15 @@ impl Saved {
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        let (past, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        (saved.logbook.past, saved.crash_test) = (past, postcard::from_bytes(rest).ok());
+        saved.logbook.past = postcard::from_bytes(rest).unwrap_or_default();
         (Hash::of(body) == Hash(*hash)).then_some(saved)
     }
 
     /// Version 0.2.0 ignores what follows the fields that it knows.
     fn encode(&self) -> Vec<u8> {
-        let body = match (&self.logbook.past, &self.crash_test) {
-            (past, None) if *past == Default::default() => postcard::to_stdvec(self),
-            (past, None) => postcard::to_stdvec(&(self, past)),
-            (past, Some(crash_test)) => postcard::to_stdvec(&(self, past, crash_test)),
+        let body = match &self.logbook.past {
+            past if *past == Default::default() => postcard::to_stdvec(self),
+            past => postcard::to_stdvec(&(self, past)),
         };
         body.expect("a Vec always has room")
     }

@@ -47,7 +47,6 @@ impl Track {
             return monitor.save(link.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;
-        monitor.weigh_crashes(link.now, ledger, installed, activator);
         monitor.review(link, out, activator);
         activator.running().into_iter().for_each(|running| reporter.note_running(out, running.version));
         // A report usually waits for the first load, or it would say only that nothing is known to run. But the version

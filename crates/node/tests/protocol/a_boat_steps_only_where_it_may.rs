@@ -3,10 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::aboard::{Aboard, obeys};
-use crate::bench::FLEET;
 use crate::office::Office;
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{BoatId, Direct, Part, Stage, TrackName, Version};
+use driftnet_release::{BoatId, Direct, Part, TrackName, Version};
 use driftnet_store::{Kept, Lane, RealDisk, Remembered, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -237,43 +236,6 @@ fn three_rollbacks_lead_a_held_boat_to_the_version_before_them() {
         assert_eq!(boat.has, Some(2));
         // Three at once leave no time to rebuild it first.
         assert!(apart_s == 0 || !boat.loads().contains(&1), "{:?}", boat.calls);
-    }
-}
-
-/// The versions that a boat loads in an hour. Every 40 s, `crashes` is given its version and the number of the round.
-fn runs_with_crashes(is_licensed: bool, is_held: bool, crashes: impl Fn(u32, usize) -> bool) -> Vec<u32> {
-    let mut boat = Aboard::on(1);
-    let second = boat.version(2);
-    let mut stage = Stage::for_all(second.release.id(), Version(2), FLEET.trust.epoch());
-    stage.plan.step_back = is_licensed;
-    boat.bench.hear(&second.records[0]);
-    boat.bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
-    boat.pass(1, obeys);
-    boat.bench.hear_part(&second, Part::Delta);
-    boat.pass_until(obeys, |boat| boat.says() == Some(2));
-    for round in 0..90 {
-        boat.pass(40, obeys);
-        if crashes(boat.has.unwrap(), round) {
-            boat = boat.restart();
-            boat.bench.node.resume_hold(TrackName::DEFAULT, if is_held { HOUR } else { Duration::ZERO });
-        }
-    }
-    assert_eq!(boat.bench.recover().ok(), boat.has.map(Version));
-    boat.loads()
-}
-
-#[test]
-fn with_a_licence_it_steps_back_from_a_version_that_keeps_crashing_it() {
-    assert_eq!(runs_with_crashes(true, false, |version, _| version == 2), [2, 2, 2, 1, 2, 2, 2, 1]);
-    for (is_licensed, is_held) in [(false, false), (true, true)] {
-        assert!(!runs_with_crashes(is_licensed, is_held, |version, _| version == 2).contains(&1));
-    }
-}
-
-#[test]
-fn but_it_returns_if_those_were_power_cuts() {
-    for cuts in [3, 5, 7, 40] {
-        assert_eq!(runs_with_crashes(true, false, |_, round| round < cuts).last(), Some(&2), "{cuts}");
     }
 }
 
