@@ -488,18 +488,27 @@ impl Installed {
         }
     }
 
-    pub fn is_displaced(&self, release: &Release) -> bool {
+    /// The version that a revert from this one should end on, if that is a displaced one.
+    pub fn displaced_before(&self, ledger: &Ledger, from: Version) -> Option<Version> {
+        let mut older = ledger.live().filter(|it| it.version < from);
+        let previous = older.find(|it| self.is_displaced(it) || self.has_loaded(it))?;
+        self.is_displaced(previous).then_some(previous.version)
+    }
+
+    fn is_displaced(&self, release: &Release) -> bool {
         self.displaced.contains(&release.id())
     }
 
     /// Once one more rollback would leave only the factory version, the newest displaced one is a fallback again. It counts
     /// as damaged until it is rebuilt. A boat fetches nothing for this, or each rollback could cost the fleet a download.
+    /// For a boat that has already fallen past the version, going to it is a move forward, which waits for a hold.
     pub fn recall_displaced(&mut self, ledger: &Ledger, table: &ChunkTable) {
         let left = self.fallbacks(ledger).filter(|built| !built.release.is_factory()).count();
         if !self.displaced.is_empty()
             && left < self.kept.min(2)
             && self.built.len() < self.capacity()
             && let Some(release) = ledger.live().find(|release| self.is_displaced(release))
+            && self.built.range(key(release)..).any(|(_, newer)| newer.loaded && newer.passed_over.is_none())
             && is_at_hand(release, ledger, self, table)
         {
             self.displaced.remove(&release.id());

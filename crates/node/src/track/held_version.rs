@@ -20,11 +20,15 @@ impl Track {
             !known.chain(ledger.release(version)).any(|it| ledger.is_rolled_back(it))
         };
         let held_on = installed.held_on.filter(is_live);
+        let running = activator.running().map(|it| it.version).filter(is_live);
         installed.held_on = if activator.held_for(link.now).is_zero() {
             // At a start, the holds may still be on their way from the disks.
             held_on.filter(|_| !activator.may_load() || gossip.waking.awaits_a_place)
+        } else if running.is_some() || activator.stop().is_some() {
+            held_on.or_else(|| installed.displaced_before(ledger, installed.held_on?)).max(running)
         } else {
-            held_on.max(activator.running().map(|it| it.version).filter(is_live))
+            // A version that is rolled back binds the boat to nothing, but shows that the hold is older than the revert.
+            installed.held_on
         };
     }
 }

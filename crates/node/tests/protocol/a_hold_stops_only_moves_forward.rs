@@ -4,7 +4,7 @@ use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_node::{Answer, Hook};
 use driftnet_release::{Part, TrackName, Version};
-use driftnet_store::{CURRENT, Lane};
+use driftnet_store::{CURRENT, Lane, chunk_file};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -109,4 +109,52 @@ fn a_hold_that_ends_while_the_boat_has_no_model_binds_it_to_no_version() {
     boat.versions[2] = publish(3, &FLEET.factory);
     boat.deliver(3);
     boat.pass_until(refuses_factory, |boat| boat.has == Some(3));
+}
+
+/// Three rollbacks have led the boat to version 1, since its disk has nothing left of version 2.
+fn reverted_past_a_displaced_version(held_for: Duration) -> Aboard {
+    let mut boat = Aboard::on(5);
+    std::fs::remove_file(boat.bench.path(chunk_file(&boat.version(2).release, Part::Delta, 0))).unwrap();
+    boat = boat.restart();
+    boat.pass(30, obeys);
+    hold(&mut boat, held_for);
+    [5, 4, 3].into_iter().for_each(|version| boat.roll_back(version));
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(1));
+    boat
+}
+
+fn restart_held(boat: Aboard) -> Aboard {
+    let mut boat = boat.restart();
+    boat.bench.node.resume_hold(TrackName::DEFAULT, 60 * MINUTE);
+    boat
+}
+
+fn offer_second(boat: &mut Aboard) {
+    for _ in 0..120 {
+        for part in [Part::Delta, Part::Index, Part::Model] {
+            boat.bench.hear_part(&boat.version(2), part);
+        }
+        boat.pass(1, obeys);
+    }
+}
+
+#[test]
+fn a_hold_from_after_a_revert_keeps_the_boat_from_a_displaced_version() {
+    let mut boat = reverted_past_a_displaced_version(Duration::ZERO);
+    hold(&mut boat, 60 * MINUTE);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(1));
+    boat = restart_held(boat);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(1));
+    hold(&mut boat, Duration::ZERO);
+    boat.pass_until(obeys, |boat| boat.has == Some(2));
+}
+
+#[test]
+fn a_hold_from_before_the_revert_does_not() {
+    let mut boat = reverted_past_a_displaced_version(60 * MINUTE);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
 }

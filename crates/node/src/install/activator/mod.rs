@@ -249,8 +249,7 @@ impl Activator {
             may_move_forward: self.may_move_forward(now, ledger, installed),
             staged,
             is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
-            is_held: !self.held_for(now).is_zero()
-                && !staged.is_some_and(|it| installed.is_held_on(it) || installed.is_displaced(it)),
+            is_held: !self.held_for(now).is_zero() && !staged.is_some_and(|it| installed.is_held_on(it)),
             passed_over: installed.passed_over(ledger, self.boat),
             owes_a_try: self.owes_a_try,
             is_stopped: self.stop().is_some(),
