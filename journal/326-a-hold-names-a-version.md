@@ -28,4 +28,6 @@ Only the last was built.
 A revert that falls past a version gives it one more try under a hold, and a revert may rebuild a displaced version.
 Both belong to the rollback, which overrides the hold.
 
-Only the second place saves the version. A boat that restarts on a fallback without that place is held on the fallback.
+Only the second place can send a restarted boat back to the version. A boat that restarts on a fallback without that
+place is held on the fallback. The place can be out of date, so the data folder keeps the version that the latest hold
+began on, as a cap (bug 2.86).

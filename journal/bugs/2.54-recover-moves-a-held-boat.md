@@ -8,6 +8,6 @@
 
 **Fix.** A step back is saved as passing over. So is damage read, while the second place says that a hold is on.
 
-**Tests.** `recover_does_not_move_a_held_boat_to_a_repaired_version`, and the tests of [4.46](4.46-no-step-back-from-crashes.md).
+**Tests.** `recover_does_not_move_a_held_boat_to_a_repaired_version`, and `a_boat_that_has_stepped_back_stays_back_across_restarts`.
 
 **Cost.** The `recover` of 0.2.0 still moves `current`, and the daemon moves it back.

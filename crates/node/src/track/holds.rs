@@ -4,7 +4,7 @@ use driftnet_base::{BoatId, Time};
 use driftnet_store::Kept;
 
 use super::Track;
-use crate::ledger::Ledger;
+use crate::{ledger::Ledger, reports::Monitor};
 
 impl Track {
     /// The entries that the second place should have: shore's hold, and the version that any hold is keeping.
@@ -21,6 +21,9 @@ impl Track {
                 self.activator.set_shores_hold(self.shore_hold.ends_at());
             }
             &Kept::HeldOn(track, version, of) if (track, of) == (self.name, boat) => {
+                // The second place may have missed the beginning of the latest hold.
+                let began_on = self.monitor.as_ref().and_then(Monitor::hold_began_on);
+                let version = version.min(began_on.unwrap_or(version));
                 self.installed.held_on = self.installed.held_on.max(Some(version));
             }
             _ => {}

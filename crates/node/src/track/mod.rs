@@ -200,7 +200,7 @@ impl Track {
             self.activator.halt(out, &mut self.installed)?;
         }
         if self.activator.set_crews_hold(now + lease) <= now && !lease.is_zero() {
-            self.begin_hold();
+            self.begin_hold(now, out);
         }
         Ok(())
     }
@@ -215,7 +215,7 @@ impl Track {
         shore_hold.review(link.now, out, |out| activator.halt(out, installed).is_ok());
         activator.set_shores_hold(shore_hold.ends_at());
         if !was_held && shore_hold.ends_at() > link.now {
-            self.begin_hold();
+            self.begin_hold(link.now, out);
         }
     }
 

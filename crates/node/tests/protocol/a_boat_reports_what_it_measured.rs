@@ -282,6 +282,7 @@ fn stepped_back() -> Boat {
 #[test]
 fn a_boat_that_has_stepped_back_stays_back_across_restarts() {
     let mut boat = stepped_back().crash();
+    assert_eq!(boat.bench.recover().unwrap(), Version(1));
     boat.pass(1000);
     assert_eq!((boat.on_second, boat.report().state.waiting), (0, Some(Waiting::SteppedBack)));
     assert_eq!(boat.report().accused(), Some(Version(2)));

@@ -3,8 +3,8 @@ use std::time::Duration;
 use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, TrackName, Version};
-use driftnet_store::{CURRENT, Lane, chunk_file};
+use driftnet_release::{BoatId, Part, TrackName, Version};
+use driftnet_store::{CURRENT, Kept, Lane, Remembered, chunk_file};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -157,4 +157,50 @@ fn a_hold_from_before_the_revert_does_not() {
     let mut boat = reverted_past_a_displaced_version(60 * MINUTE);
     offer_second(&mut boat);
     assert_eq!(boat.has, Some(2));
+}
+
+#[test]
+fn the_hold_that_began_last_names_the_version_though_the_second_place_missed_it() {
+    for (begins_another, expected) in [(false, 2), (true, 1)] {
+        let mut boat = Aboard::on(2);
+        hold(&mut boat, 60 * MINUTE);
+        boat.ruin(2);
+        boat.pass_until(obeys, |boat| boat.says() == Some(1));
+        if begins_another {
+            for length in [Duration::ZERO, 60 * MINUTE] {
+                boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, length).unwrap();
+            }
+        }
+        boat.bench.wait(0.0);
+        boat.bench.work(&Lane::ALL);
+        for _ in 0..2 {
+            boat = restart_held(boat);
+            let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BoatId(1))];
+            boat.bench
+                .node
+                .handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+            offer_second(&mut boat);
+            assert_eq!(boat.has, Some(expected));
+        }
+        hold(&mut boat, Duration::ZERO);
+        boat.pass_until(obeys, |boat| boat.has == Some(2));
+    }
+}
+
+/// 2.86. The second hold's lease is all that reaches a disk.
+#[test]
+#[should_panic(expected = "it left the version that it was held on")]
+fn or_though_both_places_missed_it() {
+    let mut boat = Aboard::on(2);
+    hold(&mut boat, 60 * MINUTE);
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    for length in [Duration::ZERO, 60 * MINUTE] {
+        boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, length).unwrap();
+    }
+    boat = restart_held(boat);
+    let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BoatId(1))];
+    boat.bench.node.handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+    offer_second(&mut boat);
+    assert!(boat.has == Some(1), "it left the version that it was held on");
 }
