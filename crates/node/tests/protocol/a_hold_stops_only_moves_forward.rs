@@ -3,8 +3,8 @@ use std::time::Duration;
 use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, TrackName, Version};
-use driftnet_store::{CURRENT, Lane};
+use driftnet_release::{BoatId, Part, TrackName, Version};
+use driftnet_store::{CURRENT, Kept, Lane, Remembered, chunk_file};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -109,4 +109,98 @@ fn a_hold_that_ends_while_the_boat_has_no_model_binds_it_to_no_version() {
     boat.versions[2] = publish(3, &FLEET.factory);
     boat.deliver(3);
     boat.pass_until(refuses_factory, |boat| boat.has == Some(3));
+}
+
+/// Three rollbacks have led the boat to version 1, since its disk has nothing left of version 2.
+fn reverted_past_a_displaced_version(held_for: Duration) -> Aboard {
+    let mut boat = Aboard::on(5);
+    std::fs::remove_file(boat.bench.path(chunk_file(&boat.version(2).release, Part::Delta, 0))).unwrap();
+    boat = boat.restart();
+    boat.pass(30, obeys);
+    hold(&mut boat, held_for);
+    [5, 4, 3].into_iter().for_each(|version| boat.roll_back(version));
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(1));
+    boat
+}
+
+fn restart_held(boat: Aboard) -> Aboard {
+    let mut boat = boat.restart();
+    boat.bench.node.resume_hold(TrackName::DEFAULT, 60 * MINUTE);
+    boat
+}
+
+fn offer_second(boat: &mut Aboard) {
+    for _ in 0..120 {
+        for part in [Part::Delta, Part::Index, Part::Model] {
+            boat.bench.hear_part(&boat.version(2), part);
+        }
+        boat.pass(1, obeys);
+    }
+}
+
+#[test]
+fn a_hold_from_after_a_revert_keeps_the_boat_from_a_displaced_version() {
+    let mut boat = reverted_past_a_displaced_version(Duration::ZERO);
+    hold(&mut boat, 60 * MINUTE);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(1));
+    boat = restart_held(boat);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(1));
+    hold(&mut boat, Duration::ZERO);
+    boat.pass_until(obeys, |boat| boat.has == Some(2));
+}
+
+#[test]
+fn a_hold_from_before_the_revert_does_not() {
+    let mut boat = reverted_past_a_displaced_version(60 * MINUTE);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
+}
+
+#[test]
+fn the_hold_that_began_last_names_the_version_though_the_second_place_missed_it() {
+    for (begins_another, expected) in [(false, 2), (true, 1)] {
+        let mut boat = Aboard::on(2);
+        hold(&mut boat, 60 * MINUTE);
+        boat.ruin(2);
+        boat.pass_until(obeys, |boat| boat.says() == Some(1));
+        if begins_another {
+            for length in [Duration::ZERO, 60 * MINUTE] {
+                boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, length).unwrap();
+            }
+        }
+        boat.bench.wait(0.0);
+        boat.bench.work(&Lane::ALL);
+        for _ in 0..2 {
+            boat = restart_held(boat);
+            let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BoatId(1))];
+            boat.bench
+                .node
+                .handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+            offer_second(&mut boat);
+            assert_eq!(boat.has, Some(expected));
+        }
+        hold(&mut boat, Duration::ZERO);
+        boat.pass_until(obeys, |boat| boat.has == Some(2));
+    }
+}
+
+/// 2.86. The second hold's lease is all that reaches a disk.
+#[test]
+#[should_panic(expected = "it left the version that it was held on")]
+fn or_though_both_places_missed_it() {
+    let mut boat = Aboard::on(2);
+    hold(&mut boat, 60 * MINUTE);
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    for length in [Duration::ZERO, 60 * MINUTE] {
+        boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, length).unwrap();
+    }
+    boat = restart_held(boat);
+    let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BoatId(1))];
+    boat.bench.node.handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+    offer_second(&mut boat);
+    assert!(boat.has == Some(1), "it left the version that it was held on");
 }
