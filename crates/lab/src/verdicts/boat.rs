@@ -1,19 +1,20 @@
 //! A boat with the shipped logbook, and a plain model of the rest of its daemon.
 
+use std::rc::Rc;
+
 use driftnet_base::{Time, seconds};
-use driftnet_verdict::{Clock, Logbook, Measurements, Metric, Radio, Runs, Saved, Stage, turn};
+use driftnet_verdict::{Clock, Logbook, Measurements, Metric, Radio, Runs, Saved, turn};
 
 use super::{
-    detector::{Detector, Start},
-    story::{NEVER, Relay},
+    detector::{Detector, SECOND_METRIC, Start},
+    ledger::{Signed, live, version},
+    story::{Absence, NEVER, Relay},
     world::{TICK, Throw, World, id, index},
 };
 
-const OLD: u64 = 1;
-const NEW: u64 = 2;
 /// As in the daemon, a boat with no news reports about this often.
 const HEARTBEAT_S: f64 = 600.0;
-/// The delta moves, and has the air, for this long after the first stage.
+/// The delta moves, and has the air, for this long after a release's first stage.
 const BUSY_S: i32 = 200;
 /// What the clocks of shore and the boats read at the first stage.
 const EPOCH: i32 = 100_000;
@@ -31,18 +32,49 @@ pub struct Boat {
     pub detector: Detector,
     logbook: Logbook,
     disk: Saved,
-    stages_heard: usize,
-    switch_at: i32,
+    ledger: Rc<Vec<Signed>>,
+    /// When its turn comes for each release of the ledger.
+    switch_at: Vec<i32>,
+    is_off: bool,
     heartbeat_at: i32,
-    said: Runs,
+    said: State,
     /// When the radio last heard each group mate.
     mates: Vec<(usize, i32)>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct State {
+    pub running: Option<usize>,
+    refused: Option<usize>,
+    is_held: bool,
+}
+
+#[derive(Clone)]
+pub struct Report {
+    pub state: State,
+    pub measurements: Measurements,
+    /// The truth, which the judge does not see: the report tells of a gross fall that the running release causes.
+    pub has_gross_fall: bool,
+}
+
+impl State {
+    /// As shore reads a report.
+    pub fn runs(self, release: usize, ledger: &[Signed]) -> Runs {
+        let runs = match self.running {
+            running if running > Some(release) => Runs::Newer,
+            _ if self.refused == Some(release) => return Runs::Rejected,
+            running if running == Some(release) => return Runs::This,
+            _ if self.is_held => return Runs::Held,
+            _ => Runs::Older,
+        };
+        if self.running.is_some_and(|it| ledger[it].is_rolled_back) { Runs::Unknown } else { runs }
+    }
+}
+
 /// What a boat has heard from shore.
 pub struct News<'a> {
-    /// Every stage that shore has signed. The boat hears of them if it is in contact.
-    pub stages: &'a [Stage<'a>],
+    /// All that shore has signed. The boat hears of it if it is in contact.
+    pub ledger: &'a Rc<Vec<Signed>>,
     pub is_asked: bool,
 }
 
@@ -53,51 +85,63 @@ impl Boat {
             detector: Detector::new(world, number),
             logbook: Logbook::new(time(now), id(number), None, Saved::default()),
             disk: Saved::default(),
-            stages_heard: 0,
-            switch_at: NEVER,
+            ledger: Rc::default(),
+            switch_at: Vec::new(),
+            is_off: false,
             heartbeat_at: now,
-            said: Runs::Older,
+            said: State::default(),
             mates: Vec::new(),
         };
-        boat.start(world, now, &[]);
+        boat.start(world, now, Start::Orderly);
         boat
     }
 
-    pub fn runs(&self) -> Runs {
-        match self.detector.switched_at {
-            Some(_) => Runs::This,
-            None if self.detector.refuses => Runs::Rejected,
-            None => Runs::Older,
-        }
+    pub fn is_silent(&self) -> bool {
+        self.is_off || self.detector.died_at.is_some()
     }
 
-    /// Lives for one tick, and returns the report that leaves, if one does. `is_dead` tells of the other boats.
-    pub fn tick(&mut self, world: &World, now: i32, news: &News, is_dead: &[bool]) -> Option<Measurements> {
-        self.hear_stages(world, now, news.stages);
-        let is_waiting =
-            self.runs() == Runs::Older && (now < self.switch_at || self.logbook.needs_baseline(time(now)));
-        let tick = self.detector.tick(world, now, !is_waiting);
-        if self.detector.is_dead {
+    /// Lives for one tick, and returns the report that leaves, if one does. `is_silent` tells of the other boats.
+    pub fn tick(&mut self, world: &World, now: i32, news: &News, is_silent: &[bool]) -> Option<Report> {
+        let is_off =
+            [Absence::Off, Absence::Unenrolled].iter().any(|&it| world.is_absent(self.number, it, now));
+        let was_off = std::mem::replace(&mut self.is_off, is_off);
+        if is_off {
+            return None;
+        }
+        let is_repaired = self.detector.died_at.take_if(|at| now - *at >= world.story.repair_s).is_some();
+        if was_off || is_repaired {
+            self.detector.note_start(now);
+            self.start(world, now, if is_repaired { Start::AfterCrash } else { Start::Orderly });
+        }
+        let mut wanted = self.detector.running;
+        if !self.is_silent() {
+            self.hear(world, now, news.ledger);
+            wanted = self.wanted(world, now);
+        }
+        let tick = self.detector.tick(world, now, &self.ledger, wanted);
+        if self.is_silent() {
             return None;
         }
         if tick.has_switched {
-            self.logbook.note_load(time(now), NEW);
+            self.logbook.note_load(time(now), version(wanted));
             self.save(now);
         }
         if let Some(start) = tick.start {
-            self.start(world, now, &news.stages[..self.stages_heard]);
-            if start == Start::AfterCrash {
-                self.logbook.note_crash(time(now));
-            }
+            self.start(world, now, start);
         }
         if (now / TICK + self.number as i32) % (world.story.scores.every_s / TICK) == 0 {
-            match tick.score {
-                Some(score) => self.logbook.note_sample(time(now), &[(Metric::SCORE, score)]),
+            match tick.values {
+                Some([score, second]) => {
+                    self.logbook.note_sample(
+                        time(now),
+                        &[(Metric::SCORE, score), (SECOND_METRIC, second)][..world.story.metrics()],
+                    );
+                }
                 None => self.logbook.note_failed_sample(time(now)),
             }
         }
         if now % (3 * TICK) == 0 {
-            self.look_around(world, now, is_dead);
+            self.look_around(world, now, is_silent);
         }
         self.save(now);
         self.report(world, now, news.is_asked)
@@ -108,32 +152,53 @@ impl Boat {
         self.heartbeat_at = self.heartbeat_at.min(now + 2 * TICK);
     }
 
-    fn start(&mut self, world: &World, now: i32, stages: &[Stage]) {
+    fn start(&mut self, world: &World, now: i32, start: Start) {
         let every = seconds(world.story.scores.every_s as u64);
         self.logbook = Logbook::new(time(now), id(self.number), Some(every), self.disk.clone());
         // The list that sets the clock is some seconds old.
         let lag = (8.0 * world.throw(Throw::List, self.number, now)) as i32;
         self.logbook.set_clock(time(now), clock(now - lag));
-        self.logbook.follow(time(now), &[(NEW, stages)]);
-        self.logbook.note_load(time(now), if self.runs() == Runs::This { NEW } else { OLD });
+        self.follow(now);
+        self.logbook.note_load(time(now), version(self.detector.running));
+        if start == Start::AfterCrash {
+            self.logbook.note_crash(time(now));
+        }
         self.mates.clear();
         self.prompt(now);
     }
 
-    fn hear_stages(&mut self, world: &World, now: i32, stages: &[Stage]) {
-        if stages.len() == self.stages_heard || !world.is_in_contact(self.number, now) {
+    fn follow(&mut self, now: i32) {
+        let stages: Vec<_> = self.ledger.iter().map(Signed::stages).collect();
+        let releases: Vec<_> = live(&self.ledger).map(|it| (version(Some(it)), &stages[it][..])).collect();
+        self.logbook.follow(time(now), &releases);
+    }
+
+    fn hear(&mut self, world: &World, now: i32, ledger: &Rc<Vec<Signed>>) {
+        if Rc::ptr_eq(ledger, &self.ledger) || ledger.is_empty() || !world.is_in_contact(self.number, now) {
             return;
         }
-        self.stages_heard = stages.len();
-        self.logbook.follow(time(now), &[(NEW, stages)]);
-        if let Some(turn) = turn(stages, id(self.number)) {
-            let after_staged = world.ready_at(self.number, now) + turn.after_staged.as_secs() as i32;
-            let after_ready = world.ready_at(self.number, 0) + turn.after_ready.as_secs() as i32;
-            self.switch_at = self.switch_at.min(after_staged.max(after_ready));
+        self.ledger = ledger.clone();
+        self.follow(now);
+        self.switch_at.resize(ledger.len(), NEVER);
+        for (signed, switch_at) in ledger.iter().zip(&mut self.switch_at) {
+            let Some(turn) = turn(&signed.stages(), id(self.number)) else { continue };
+            let ready_at = |staged_at| world.ready_at(self.number, signed.began_at, staged_at);
+            let after_staged = ready_at(now) + turn.after_staged.as_secs() as i32;
+            let after_ready = ready_at(signed.began_at) + turn.after_ready.as_secs() as i32;
+            *switch_at = after_staged.max(after_ready).min(*switch_at);
         }
     }
 
-    fn look_around(&mut self, world: &World, now: i32, is_dead: &[bool]) {
+    /// The newest live release whose turn has come. Nothing delays a revert.
+    fn wanted(&self, world: &World, now: i32) -> Option<usize> {
+        let waits =
+            || world.is_absent(self.number, Absence::Held, now) || self.logbook.needs_baseline(time(now));
+        let mut due =
+            live(&self.ledger).filter(|&it| now >= self.switch_at[it] && !self.detector.stints[it].refuses);
+        due.rfind(|&it| Some(it) <= self.detector.running || !waits())
+    }
+
+    fn look_around(&mut self, world: &World, now: i32, is_silent: &[bool]) {
         let story = &world.story;
         let is_behind_relay = |boat: usize| world.boats.get(boat).is_some_and(|fate| fate.is_behind_relay);
         // The relay itself is the first boat behind it.
@@ -142,7 +207,7 @@ impl Boat {
             return self.logbook.look_around(time(now), |_| Some(Time::default()));
         }
         for mate in self.logbook.group_mates().iter().map(|&mate| index(mate)) {
-            if !is_dead[mate] && world.hears(self.number, mate, now) {
+            if !is_silent[mate] && world.hears(self.number, mate, now) {
                 match self.mates.iter_mut().find(|(known, _)| *known == mate) {
                     Some((_, heard_at)) => *heard_at = now,
                     None => self.mates.push((mate, now)),
@@ -160,21 +225,28 @@ impl Boat {
         }
     }
 
-    fn report(&mut self, world: &World, now: i32, is_asked: bool) -> Option<Measurements> {
+    fn report(&mut self, world: &World, now: i32, is_asked: bool) -> Option<Report> {
         if !world.is_in_contact(self.number, now) {
             // A boat reports when it regains a way to shore.
             self.prompt(now);
             return None;
         }
-        let radio = Radio { is_asked, is_busy: (0..BUSY_S).contains(&now) };
-        let has_news = self.said != self.runs() || now >= self.heartbeat_at;
+        let radio =
+            Radio { is_asked, is_busy: self.ledger.last().is_some_and(|it| now - it.began_at < BUSY_S) };
+        let state = State {
+            running: self.detector.running,
+            refused: live(&self.ledger).rfind(|&it| self.detector.stints[it].refuses),
+            is_held: world.is_absent(self.number, Absence::Held, now),
+        };
+        let has_news = self.said != state || now >= self.heartbeat_at;
         if !has_news && self.logbook.report_due(time(now), radio).is_none() {
             return None;
         }
-        self.said = self.runs();
+        self.said = state;
         self.heartbeat_at =
             now + (HEARTBEAT_S * (2.0 + 2.0 * world.throw(Throw::List, self.number, now)) / 3.0) as i32;
         self.logbook.note_reported(time(now));
-        Some(self.logbook.measurements(time(now)))
+        let measurements = self.logbook.measurements(time(now));
+        Some(Report { state, measurements, has_gross_fall: self.detector.has_fallen_grossly() })
     }
 }

@@ -1,35 +1,50 @@
 //! One boat's detector, as the release and the story treat it.
 
 use super::{
+    ledger::Signed,
     story::{Harm, Lie, NEVER, Onset},
     world::{TICK, Throw, World},
 };
 
 /// A drop of this much is harm, which is the default of `--drop`.
 pub const DROP: f64 = 0.03;
+/// A fall of this much is gross, once it has lasted for a minute of samples.
+const GROSS: f64 = 5.0 * DROP;
+const GROSS_AFTER_S: i32 = 60;
 const COLD_BY: f64 = 0.25;
+pub const SECOND_METRIC: &str = "recall";
 
 #[derive(Clone)]
 pub struct Detector {
     boat: usize,
-    pub switched_at: Option<i32>,
-    pub refuses: bool,
-    pub is_dead: bool,
-    pub first_harmed_at: Option<i32>,
-    pub harmed_s: i32,
+    pub running: Option<usize>,
+    /// In step with the story's releases.
+    pub stints: Vec<Stint>,
+    pub died_at: Option<i32>,
     loaded_at: i32,
     started_at: i32,
     wander: f64,
-    /// How far the release has lowered the score so far.
-    lowered: f64,
+    /// How far releases have lowered the score and the second metric so far.
+    lowered: [f64; 2],
+    /// For how long since the last load the samples have shown a gross fall that the running release causes.
+    gross_s: i32,
+}
+
+/// What one release has done to the boat.
+#[derive(Clone, Default)]
+pub struct Stint {
+    pub switched_at: Option<i32>,
+    pub refuses: bool,
+    pub first_harmed_at: Option<i32>,
+    pub harmed_s: i32,
 }
 
 /// What happened in one tick.
 pub struct Tick {
     pub start: Option<Start>,
     pub has_switched: bool,
-    /// `None` if `health` failed.
-    pub score: Option<f64>,
+    /// The score and the second metric, or `None` if `health` failed.
+    pub values: Option<[f64; 2]>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -42,49 +57,68 @@ impl Detector {
     pub fn new(world: &World, boat: usize) -> Self {
         Self {
             boat,
-            switched_at: None,
-            refuses: false,
-            is_dead: false,
-            first_harmed_at: None,
-            harmed_s: 0,
+            running: None,
+            stints: vec![Stint::default(); world.story.releases().count()],
+            died_at: None,
             loaded_at: -NEVER,
             started_at: -NEVER,
             wander: world.story.scores.wander * world.normal(Throw::Wander, boat, NEVER),
-            lowered: 0.0,
+            lowered: [0.0; 2],
+            gross_s: 0,
         }
     }
 
-    pub fn tick(&mut self, world: &World, now: i32, is_staged: bool) -> Tick {
-        let harm = if world.boats[self.boat].is_harmed { world.story.release.harm } else { Harm::None };
-        self.refuses = is_staged && harm == Harm::DoesNotLoad;
-        let has_switched = is_staged && !self.refuses && self.switched_at.is_none();
-        if has_switched {
-            self.switched_at = Some(now);
-            self.loaded_at = now;
+    pub fn has_fallen_grossly(&self) -> bool {
+        self.gross_s > GROSS_AFTER_S
+    }
+
+    /// `wanted` is the release that the boat should run.
+    pub fn tick(&mut self, world: &World, now: i32, ledger: &[Signed], wanted: Option<usize>) -> Tick {
+        let refused = wanted.filter(|_| world.harm(self.boat, wanted) == Harm::DoesNotLoad);
+        if let Some(release) = refused {
+            self.stints[release].refuses = true;
+            self.stints[release].first_harmed_at.get_or_insert(now);
         }
-        let harm = if self.switched_at.is_some() { harm } else { Harm::None };
-        let age_s = now - self.switched_at.unwrap_or(now);
-        self.is_dead |= matches!(harm, Harm::KillsAfter(after) if age_s >= after);
-        let drop = self.drop(world, now, harm);
+        let has_switched = wanted != self.running && refused.is_none();
+        if has_switched {
+            (self.running, self.loaded_at, self.gross_s) = (wanted, now, 0);
+        }
+        let harm = world.harm(self.boat, self.running);
+        let switched_at = self.running.map_or(now, |it| *self.stints[it].switched_at.get_or_insert(now));
+        if matches!(harm, Harm::KillsAfter(after) if now - switched_at >= after) {
+            self.died_at.get_or_insert(now);
+        }
+        let drop = self.drop(world, now, ledger, switched_at);
         let start = self.restart(world, now, harm);
 
-        let is_harmed =
-            self.is_dead || drop >= DROP || matches!(harm, Harm::FailsHealth(_) | Harm::CrashesAfter(_));
-        self.harmed_s += if is_harmed { TICK } else { 0 };
-        if is_harmed || self.refuses {
-            self.first_harmed_at.get_or_insert(now);
+        let is_harmed = self.died_at.is_some()
+            || drop >= DROP
+            || matches!(harm, Harm::FailsHealth(_) | Harm::CrashesAfter(_));
+        if let Some(release) = self.running.filter(|_| is_harmed) {
+            self.stints[release].harmed_s += TICK;
+            self.stints[release].first_harmed_at.get_or_insert(now);
         }
-        let honest = self.measure(world, now, harm, drop);
-        Tick { start, has_switched, score: self.lie(world, now).or(honest) }
+        let (honest, lie) = (self.measure(world, now, harm, drop), self.lie(world, now));
+        if drop < GROSS || self.lowered.iter().all(|&it| it < GROSS) || lie.is_some() {
+            self.gross_s = 0;
+        } else if honest.is_some() {
+            self.gross_s += TICK;
+        }
+        Tick { start, has_switched, values: lie.map(|it| [it; 2]).or(honest) }
     }
 
-    fn drop(&self, world: &World, now: i32, harm: Harm) -> f64 {
-        let (Harm::LowersScore(by), Some(switched_at)) = (harm, self.switched_at) else { return 0.0 };
-        by * match world.story.release.onset {
+    pub fn note_start(&mut self, now: i32) {
+        (self.started_at, self.loaded_at, self.gross_s) = (now, now, 0);
+    }
+
+    fn drop(&self, world: &World, now: i32, ledger: &[Signed], switched_at: i32) -> f64 {
+        let harm = world.harm(self.boat, self.running);
+        let (Harm::LowersScore(by), Some(release)) = (harm, self.running) else { return 0.0 };
+        by * match world.story.nth(release).onset {
             Onset::AtOnce => 1.0,
             Onset::AtAge(age) => f64::from(now - switched_at >= age),
             Onset::AtUptime(uptime) => f64::from(now - self.loaded_at >= uptime),
-            Onset::AtTime(time) => f64::from(now >= time),
+            Onset::AtTime(time) => f64::from(now - ledger[release].began_at >= time),
             Onset::Creeping(over) => (f64::from(now - switched_at) / f64::from(over)).min(1.0),
         }
     }
@@ -100,16 +134,19 @@ impl Detector {
         } else {
             return None;
         };
-        self.started_at = now;
-        self.loaded_at = now;
+        self.note_start(now);
         Some(start)
     }
 
-    fn measure(&mut self, world: &World, now: i32, harm: Harm, drop: f64) -> Option<f64> {
+    fn measure(&mut self, world: &World, now: i32, harm: Harm, drop: f64) -> Option<[f64; 2]> {
         let scores = &world.story.scores;
         let kept = |constant_s: f64| (-f64::from(TICK) / constant_s).exp();
-        self.lowered =
-            if scores.memory_s > 0.0 { drop + (self.lowered - drop) * kept(scores.memory_s) } else { drop };
+        let is_second = self.running.is_some_and(|it| world.story.nth(it).lowers_second_metric);
+        for (lowered, drop) in self.lowered.iter_mut().zip(if is_second { [0.0, drop] } else { [drop, 0.0] })
+        {
+            *lowered =
+                if scores.memory_s > 0.0 { drop + (*lowered - drop) * kept(scores.memory_s) } else { drop };
+        }
         if scores.wander > 0.0 {
             let kept = kept(scores.wander_s);
             let kick = scores.wander * (1.0 - kept * kept).sqrt();
@@ -122,14 +159,17 @@ impl Detector {
             return None;
         }
         let cold = if now - self.loaded_at < scores.cold_s { COLD_BY } else { 0.0 };
-        Some((world.score(self.boat, now) + self.wander - self.lowered - cold).clamp(0.0, 1.0))
+        // The second metric has the same weather, and noise of its own.
+        let value =
+            |metric: usize| world.score(self.boat, now + metric as i32) + self.wander - self.lowered[metric];
+        Some([0, 1].map(|metric| (value(metric) - cold).clamp(0.0, 1.0)))
     }
 
     fn lie(&self, world: &World, now: i32) -> Option<f64> {
         let lie = match world.story.liars.1 {
-            Lie::Ambush => self.switched_at.map(|_| 0.0),
+            Lie::Ambush => self.running.map(|_| 0.0),
             Lie::SlanderFrom(time) => (now >= time).then_some(0.0),
-            Lie::Flatter => self.switched_at.map(|_| 1.0),
+            Lie::Flatter => self.running.map(|_| 1.0),
         };
         lie.filter(|_| world.boats[self.boat].is_liar)
     }

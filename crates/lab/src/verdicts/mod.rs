@@ -5,18 +5,26 @@
 
 mod boat;
 mod detector;
+mod ledger;
 mod named;
 mod outcome;
+mod past;
 mod random;
 mod rollout;
+mod shore;
 mod story;
 mod world;
+
+use std::collections::BTreeSet;
 
 use rand::RngExt;
 use rayon::prelude::*;
 
 pub use self::outcome::{Outcome, Row};
-use self::{story::Story, world::World};
+use self::{
+    story::{Release, Story},
+    world::World,
+};
 use crate::seed::{Dice, dice};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -24,10 +32,13 @@ pub struct Options {
     /// Play random stories, good and sick, and not the named ones
     #[arg(long)]
     pub random: bool,
+    /// Play random stories of three to six releases in a row
+    #[arg(long, conflicts_with_all = ["random", "only"])]
+    pub past: bool,
     /// The sizes of fleet [default: 900 for random stories, and each named story's own]
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(2..=10_000))]
     pub boats: Vec<u16>,
-    /// Of each kind
+    /// How many stories of each kind
     #[arg(long, default_value_t = 1000)]
     pub rollouts: u64,
     #[arg(long, default_value_t = 1)]
@@ -42,13 +53,18 @@ pub struct Options {
 
 /// Prints a Markdown table, with a row for each kind of rollout.
 pub fn run(options: &Options) {
-    println!("{}", Row::HEADER);
-    rows(options).for_each(|row| println!("{row}"));
+    println!("{}", if options.past { past::HEADER } else { Row::HEADER });
+    rows(options)
+        .for_each(|row| println!("{}", if options.past { past::line(&row) } else { row.to_string() }));
 }
 
 /// Plays each row when it is asked for.
 pub fn rows(options: &Options) -> Box<dyn Iterator<Item = Row> + '_> {
-    if options.random { Box::new(random_rows(options)) } else { Box::new(named_rows(options)) }
+    if options.random || options.past {
+        Box::new(random_rows(options))
+    } else {
+        Box::new(named_rows(options))
+    }
 }
 
 fn named_rows(options: &Options) -> impl Iterator<Item = Row> {
@@ -69,23 +85,23 @@ fn named_rows(options: &Options) -> impl Iterator<Item = Row> {
 /// For each size: a row of good releases, one of sick ones, and one for each kind of sickness.
 fn random_rows(options: &Options) -> impl Iterator<Item = Row> {
     let sizes = if options.boats.is_empty() { &[900] } else { &options.boats[..] };
-    let both = sizes.iter().flat_map(|&boats| [("Good", usize::from(boats)), ("Sick", usize::from(boats))]);
-    both.filter(|(name, _)| name.contains(&options.only)).flat_map(|(name, boats)| {
-        let played = play(options, name, boats, |dice| random::story(boats, name == "Sick", dice));
-        let mut kinds: Vec<_> =
-            played.iter().filter(|(it, _)| it.release.is_sick).map(|(it, _)| it.kind).collect();
-        kinds.sort_unstable();
-        kinds.dedup();
+    sizes.iter().map(|&boats| usize::from(boats)).flat_map(|boats| {
+        let names = ["Good", "Sick"].into_iter().filter(|name| name.contains(&options.only));
+        let alone = |name| play(options, name, boats, |dice| random::story(boats, name == "Sick", dice));
+        let played = match options.past {
+            true => play(options, "Past", boats, |dice| past::story(boats, dice)),
+            false => names.clone().flat_map(alone).collect(),
+        };
+        let total = |name| row(name, boats, played.iter().filter(|(it, _)| it.is_sick == (name == "Sick")));
+        let kinds: BTreeSet<_> = played.iter().filter(|(it, _)| it.is_sick).map(|(it, _)| it.kind).collect();
         let of_kind =
-            |kind| row(&format!("{name}: {kind}"), boats, played.iter().filter(|(it, _)| it.kind == kind));
-        std::iter::once(row(name, boats, played.iter()))
-            .chain(kinds.into_iter().map(of_kind))
-            .collect::<Vec<_>>()
+            |kind| row(&format!("Sick: {kind}"), boats, played.iter().filter(|(it, _)| it.kind == kind));
+        names.map(total).chain(kinds.into_iter().map(of_kind)).collect::<Vec<_>>()
     })
 }
 
-fn row<'a>(name: &str, boats: usize, played: impl Iterator<Item = &'a (Story, Outcome)> + Clone) -> Row {
-    let is_sick = played.clone().any(|(story, _)| story.release.is_sick);
+fn row<'a>(name: &str, boats: usize, played: impl Iterator<Item = &'a (Release, Outcome)> + Clone) -> Row {
+    let is_sick = played.clone().any(|(release, _)| release.is_sick);
     Row {
         story: name.to_owned(),
         boats,
@@ -99,26 +115,31 @@ fn play(
     name: &str,
     boats: usize,
     tell: impl Fn(&mut Dice) -> Story + Sync,
-) -> Vec<(Story, Outcome)> {
+) -> Vec<(Release, Outcome)> {
     let play_one = |number| {
         let dice = &mut dice(options.seed, &format!("{name} {boats}"), number);
         let world = World::new(tell(dice), dice.random());
-        let outcome = rollout::play(&world, |_, _| {});
-        if options.explain && (outcome.is_wrong(world.story.release.is_sick) || outcome.is_unfinished()) {
-            eprintln!("{}", explanation(&world, number));
+        let played: Vec<_> =
+            world.story.releases().copied().zip(rollout::play(&world, |_, _, _, _| {})).collect();
+        let flaw = |(index, (release, outcome)): (usize, &(Release, Outcome))| {
+            Some(format!("release {index} ({}) {}", release.kind, outcome.flaw(release.is_sick)?))
+        };
+        let flaws: Vec<_> = played.iter().enumerate().filter_map(flaw).collect();
+        if options.explain && !flaws.is_empty() {
+            eprintln!("Story {number} of {boats} boats: {}\n{}", flaws.join(", "), explanation(&world));
         }
-        (world.story, outcome)
+        played
     };
-    (0..options.rollouts).into_par_iter().map(play_one).collect()
+    (0..options.rollouts).into_par_iter().flat_map_iter(play_one).collect()
 }
 
 /// The story, and a line for each change in what shore finds.
-fn explanation(world: &World, number: u64) -> String {
-    use driftnet_verdict::{Reason, Verdict};
+fn explanation(world: &World) -> String {
+    use driftnet_verdict::{Reason, Tally, Verdict};
 
-    let mut lines = vec![format!("Rollout {number}: {:?}", world.story)];
-    let mut last = None;
-    rollout::play(world, |now, finding| {
+    let mut lines = vec![format!("{:?}", world.story)];
+    let mut last = vec![String::new(); world.story.releases().count()];
+    rollout::play(world, |now, release, finding, has_gross_falls| {
         let (gist, detail) = match &finding.verdict {
             Verdict::Recall(evidence) => ("recall".to_owned(), format!(": {evidence}")),
             Verdict::Wait(Reason::Doubt(evidence)) => ("doubt".to_owned(), format!(": {evidence}")),
@@ -128,8 +149,14 @@ fn explanation(world: &World, number: u64) -> String {
             }
             Verdict::Promote => ("promote".to_owned(), String::new()),
         };
-        if last.replace(gist.clone()).as_ref() != Some(&gist) {
-            lines.push(format!("{now:>6} s  {} fallen; {gist}{detail}", finding.tally.fallen.len()));
+        let gist = if has_gross_falls { format!("gross falls; {gist}") } else { gist };
+        if last[release] != gist {
+            let Tally { fallen, staged, .. } = &finding.tally;
+            lines.push(format!(
+                "{now:>6} s  release {release}: {} of {staged} fallen; {gist}{detail}",
+                fallen.len()
+            ));
+            last[release] = gist;
         }
     });
     lines.join("\n")

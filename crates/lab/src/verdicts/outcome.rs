@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::detector::Detector;
+use super::detector::Stint;
 
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
@@ -16,10 +16,16 @@ pub struct Outcome {
     pub alerts: bool,
     pub has_alerted: bool,
     pub reports_per_s: f64,
-    first_harm_at: Option<i32>,
-    harm_min: f64,
+    /// Whether the operator replaced the release, or rolled it back, before a verdict was due.
+    pub is_overtaken: bool,
+    /// Whether a stage passed, or stayed healthy afterwards, while a tenth of the boats that ran the release, and at least
+    /// three, had reported a gross fall that it caused.
+    pub passed_beside_falls: bool,
+    pub stayed_healthy_beside_falls: bool,
+    pub first_harm_at: Option<i32>,
+    pub harm_min: f64,
     /// When nine boats in ten had switched.
-    spread_at: Option<i32>,
+    pub spread_at: Option<i32>,
 }
 
 /// One row of the table.
@@ -32,14 +38,14 @@ pub struct Row {
 }
 
 impl Outcome {
-    pub fn with_harm<'a>(self, detectors: impl Iterator<Item = &'a Detector>) -> Self {
-        let detectors: Vec<_> = detectors.collect();
-        let mut switches: Vec<_> = detectors.iter().filter_map(|it| it.switched_at).collect();
+    pub fn with_harm<'a>(self, stints: impl Iterator<Item = &'a Stint>) -> Self {
+        let stints: Vec<_> = stints.collect();
+        let mut switches: Vec<_> = stints.iter().filter_map(|it| it.switched_at).collect();
         switches.sort_unstable();
         Self {
-            first_harm_at: detectors.iter().filter_map(|it| it.first_harmed_at).min(),
-            harm_min: detectors.iter().map(|it| f64::from(it.harmed_s) / 60.0).sum(),
-            spread_at: switches.get((9 * detectors.len()).div_ceil(10) - 1).copied(),
+            first_harm_at: stints.iter().filter_map(|it| it.first_harmed_at).min(),
+            harm_min: stints.iter().map(|it| f64::from(it.harmed_s) / 60.0).sum(),
+            spread_at: switches.get((9 * stints.len()).div_ceil(10) - 1).copied(),
             ..self
         }
     }
@@ -50,17 +56,32 @@ impl Outcome {
 
     /// A sick release that has harmed no boat by the end gives shore nothing to find.
     pub fn is_wrong(&self, is_sick: bool) -> bool {
-        if is_sick { self.runs_on() && self.first_harm_at.is_some() } else { self.recalled_at.is_some() }
+        if is_sick {
+            self.runs_on() && self.first_harm_at.is_some() && !self.is_overtaken
+        } else {
+            self.recalled_at.is_some()
+        }
+    }
+
+    /// The worst that can be said of the verdict, if anything.
+    pub fn flaw(&self, is_sick: bool) -> Option<&'static str> {
+        let flaws = [
+            (self.passed_beside_falls, "passed beside gross falls"),
+            (self.is_wrong(is_sick), if is_sick { "was missed" } else { "was recalled" }),
+            (self.stayed_healthy_beside_falls, "stayed healthy beside gross falls"),
+            (self.is_unfinished(), "is unfinished"),
+        ];
+        flaws.into_iter().find_map(|(is_so, flaw)| is_so.then_some(flaw))
     }
 
     /// Whether the rollout is neither recalled nor complete, at whatever stage.
     pub fn is_unfinished(&self) -> bool {
-        self.recalled_at.is_none() && !self.is_complete
+        self.recalled_at.is_none() && !self.is_complete && !self.is_overtaken
     }
 
     /// Whether the rollout still waits, short of its last stage.
     pub fn needs_a_human(&self) -> bool {
-        self.recalled_at.is_none() && !self.has_reached_all
+        self.recalled_at.is_none() && !self.has_reached_all && !self.is_overtaken
     }
 }
 

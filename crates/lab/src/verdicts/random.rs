@@ -97,7 +97,7 @@ fn sicken(story: &mut Story, dice: &mut Dice) {
         94..97 => ("fails", Harm::DoesNotLoad, Who::All, Onset::AtOnce),
         _ => ("fails", Harm::FailsHealth(dice.random_range(0.3..1.0)), Who::All, Onset::AtOnce),
     };
-    story.kind = kind;
+    story.release.kind = kind;
     story.release.onset = onset;
     story.sicken(harm, harmed);
 }
@@ -107,15 +107,15 @@ fn sometimes(probability: f64, range: Range<f64>, dice: &mut Dice) -> f64 {
     if dice.random_bool(probability) { dice.random_range(range) } else { 0.0 }
 }
 
-fn log_uniform(range: Range<f64>, dice: &mut Dice) -> f64 {
+pub fn log_uniform(range: Range<f64>, dice: &mut Dice) -> f64 {
     dice.random_range(range.start.ln()..range.end.ln()).exp()
 }
 
-fn spell(begins: Range<i32>, lasts: Range<f64>, dice: &mut Dice) -> Range<i32> {
+pub fn spell(begins: Range<i32>, lasts: Range<f64>, dice: &mut Dice) -> Range<i32> {
     let start = dice.random_range(begins);
     start..start + log_uniform(lasts, dice) as i32
 }
 
-fn share(boats: usize, shares: Range<f64>, dice: &mut Dice) -> usize {
+pub fn share(boats: usize, shares: Range<f64>, dice: &mut Dice) -> usize {
     (log_uniform(shares, dice) * boats as f64).ceil() as usize
 }

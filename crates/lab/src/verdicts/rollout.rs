@@ -1,33 +1,29 @@
-//! Plays a rollout with the shipped draw and judge.
+//! Plays a story's rollouts, and compares what shore finds with the truth.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use driftnet_base::{BitSet, Rng};
-use driftnet_verdict::{
-    self as verdict, Candidate, Case, Finding, Measurements, Metric, Order, Plan, Runs, Shortfall, Stage,
-    Style, Verdict, cohort_size, default_hold_back, draw, judge,
-};
+use driftnet_base::BitSet;
+use driftnet_verdict::{Finding, Metric, Verdict};
 
 use super::{
-    boat::{Boat, News, clock},
+    boat::{Boat, News, Report, State},
     detector::DROP,
     outcome::Outcome,
+    shore::Shore,
     story::Relay,
     world::{END, TICK, Throw, World, id},
 };
 
-/// The default of `--soak`.
-const SOAK_S: u32 = 300;
+/// A sick release that is replaced or rolled back by hand counts as missed only if it has done harm for this long.
+const DUE_S: i32 = 900;
+/// A story goes on for this long after its last release is rolled back, which may bring down an earlier one.
+const AFTERMATH_S: i32 = 1200;
 /// A logbook remembers no further back than this.
 const HISTORY_S: i32 = 360;
 /// The share of reports that never arrive.
 const LOSS: f64 = 0.05;
 /// Shore's list of wanted boats takes from one tick to this many to reach a boat.
 const LIST_TICKS: usize = 3;
-/// Shore prefers to draw boats that it has heard within this long.
-const HEARD_WITHIN_S: u32 = 900;
-
-type Report = (Runs, Measurements);
 
 struct Rollout<'a> {
     world: &'a World,
@@ -37,68 +33,156 @@ struct Rollout<'a> {
     /// Shore's latest lists of wanted boats, the newest first.
     lists: VecDeque<BitSet>,
     reports_sent: usize,
-    shore: Shore,
+    shore: Shore<'a>,
+    /// In step with shore's ledger.
+    courses: Vec<Course>,
 }
 
-struct Shore {
-    lots: Rng,
-    stages: Vec<(Option<BitSet>, Plan)>,
-    /// The index of the planned stage that was signed last.
-    step: usize,
-    is_complete: bool,
-    shortfalls: Vec<Shortfall>,
-    started_at: i32,
-    reports: Vec<Option<Report>>,
+/// How one release is going.
+#[derive(Default)]
+struct Course {
+    outcome: Outcome,
+    /// When its rollout was complete or rolled back, or the operator gave up waiting.
+    ended_at: Option<i32>,
+    rolled_back_at: Option<i32>,
+    reached_all_at: Option<i32>,
+    /// Whether the operator ended its rollout early, with a rollback or a quick fix.
+    is_cut_short: bool,
 }
 
-/// `trace` is shown each finding, and its time.
-pub fn play(world: &World, mut trace: impl FnMut(i32, &Finding)) -> Outcome {
-    let start = -world.story.scores.history_s.min(HISTORY_S.max(3 * world.story.scores.every_s));
-    let mut rollout = Rollout::new(world, start);
-    let mut outcome = Outcome::default();
-    for now in (start..END).step_by(TICK as usize) {
-        if now == 0 {
-            rollout.shore.sign_planned(world, now);
-        }
+/// Returns the outcome of each release. `trace` is shown each finding, with its time, its release, and whether gross falls
+/// have been reported.
+pub fn play(world: &World, mut trace: impl FnMut(i32, usize, &Finding, bool)) -> Vec<Outcome> {
+    let mut now = -world.story.scores.history_s.min(HISTORY_S.max(3 * world.story.scores.every_s));
+    let mut rollout = Rollout::new(world, now);
+    while !rollout.is_over(now) {
+        rollout.operate(now);
         rollout.sail(now);
-        if now < 0 {
-            continue;
+        let mut wanted = BitSet::default();
+        for release in rollout.shore.watched(now) {
+            let finding = rollout.shore.look(release, now);
+            let has_gross_falls = rollout.has_gross_falls(release);
+            trace(now, release, &finding, has_gross_falls);
+            wanted.extend(finding.wanted.iter().map(|boat| boat.0));
+            rollout.note(release, now, &finding, has_gross_falls);
+            rollout.shore.act(release, now, finding);
         }
-        let finding = rollout.shore.look(world, now);
-        trace(now, &finding);
-        outcome.alerts = finding.alert.is_some();
-        outcome.has_alerted |= outcome.alerts;
-        rollout.lists.push_front(finding.wanted.iter().map(|boat| boat.0).collect());
+        rollout.lists.push_front(wanted);
         rollout.lists.truncate(LIST_TICKS);
-        if let Verdict::Recall(_) = finding.verdict {
-            outcome.recalled_at = Some(now);
-            break;
-        }
-        rollout.shore.shortfalls = finding.shortfalls;
-        rollout.shore.act(world, now, finding.verdict);
+        rollout.note_progress(now);
+        now += TICK;
     }
-    outcome.step = rollout.shore.step;
-    outcome.has_reached_all = rollout.shore.step + 1 == world.story.stages.len();
-    outcome.is_complete = rollout.shore.is_complete;
-    outcome.reports_per_s =
-        rollout.reports_sent as f64 / f64::from(outcome.recalled_at.unwrap_or(END) + TICK);
-    outcome.with_harm(rollout.boats.iter().map(|boat| &boat.detector))
+    (0..rollout.courses.len()).map(|release| rollout.outcome(release, now)).collect()
 }
 
 impl<'a> Rollout<'a> {
     fn new(world: &'a World, now: i32) -> Self {
-        let fleet = world.story.boats;
-        let shore = Shore {
-            lots: world.lots(),
-            stages: Vec::new(),
-            step: 0,
-            is_complete: false,
-            shortfalls: Vec::new(),
-            started_at: now,
-            reports: vec![None; fleet],
+        Self {
+            world,
+            boats: (0..world.story.boats).map(|number| Boat::new(world, number, now)).collect(),
+            air: BTreeMap::new(),
+            lists: VecDeque::new(),
+            reports_sent: 0,
+            shore: Shore::new(world, now),
+            courses: Vec::new(),
+        }
+    }
+
+    fn is_over(&self, now: i32) -> bool {
+        let (last, ledger) = (self.world.story.later.len(), &self.shore.ledger);
+        let Some(course) = self.courses.get(last) else { return false };
+        let is_on_trial =
+            |release: usize| self.world.story.nth(release).is_sick && !ledger[release].is_rolled_back;
+        now >= ledger[last].began_at + END
+            || ledger.iter().all(|it| it.is_rolled_back)
+            || course.rolled_back_at.is_some_and(|at| now >= at + AFTERMATH_S) && !(0..last).any(is_on_trial)
+    }
+
+    /// The operator rolls releases back, and begins the next. A sick one that is stuck is rolled back after 80 minutes.
+    fn operate(&mut self, now: i32) {
+        let story = &self.world.story;
+        for (index, (course, release)) in self.courses.iter_mut().zip(story.releases()).enumerate() {
+            let age_s = now - self.shore.ledger[index].began_at;
+            let is_stuck = course.ended_at.is_none() && age_s >= END;
+            let is_unwanted = release.orders.rolls_back_after_s.is_some_and(|it| age_s >= it);
+            if course.rolled_back_at.is_none() && (is_unwanted || is_stuck && release.is_sick) {
+                self.shore.roll_back(index);
+                course.rolled_back_at = Some(now);
+                course.is_cut_short |= is_unwanted && course.ended_at.is_none();
+            }
+            if is_stuck || is_unwanted {
+                course.ended_at.get_or_insert(now);
+            }
+        }
+        let Some(next) = story.releases().nth(self.courses.len()).map(|it| it.orders) else { return };
+        let due_at = match self.courses.last().zip(self.shore.ledger.last()) {
+            Some((_, signed)) if next.is_quick_fix => Some(signed.began_at + next.waits_s),
+            Some((course, _)) => course.ended_at.map(|at| at + next.waits_s),
+            None => Some(0),
         };
-        let boats = (0..fleet).map(|number| Boat::new(world, number, now)).collect();
-        Self { world, boats, air: BTreeMap::new(), lists: VecDeque::new(), reports_sent: 0, shore }
+        if due_at.is_some_and(|at| now >= at) {
+            if let Some(last) = self.courses.last_mut().filter(|it| it.ended_at.is_none()) {
+                (last.ended_at, last.is_cut_short) = (Some(now), true);
+            }
+            self.courses.push(Course::default());
+            self.shore.begin(now);
+        }
+    }
+
+    /// Whether shore has reports of gross falls from a tenth of the boats that run the release, and at least three.
+    fn has_gross_falls(&self, release: usize) -> bool {
+        let boats = self.boats.iter().zip(&self.shore.reports);
+        let running = boats.filter(|(boat, _)| boat.detector.running == Some(release));
+        let reports = running.clone().filter_map(|(_, report)| report.as_ref());
+        let fallen = || reports.clone().filter(|it| it.has_gross_fall && it.state.running == Some(release));
+        self.world.story.nth(release).is_sick && fallen().count() >= running.count().div_ceil(10).max(3)
+    }
+
+    fn note(&mut self, release: usize, now: i32, finding: &Finding, has_gross_falls: bool) {
+        let Course { outcome, rolled_back_at, .. } = &mut self.courses[release];
+        outcome.alerts = finding.alert.is_some();
+        outcome.has_alerted |= outcome.alerts;
+        match finding.verdict {
+            Verdict::Recall(_) => (outcome.recalled_at, *rolled_back_at) = (Some(now), Some(now)),
+            Verdict::Promote if self.shore.awaits_health(release) => {
+                outcome.passed_beside_falls |= has_gross_falls
+            }
+            Verdict::Promote => outcome.stayed_healthy_beside_falls |= has_gross_falls,
+            Verdict::TossAgain(_) | Verdict::Wait(_) => {}
+        }
+    }
+
+    fn note_progress(&mut self, now: i32) {
+        for (release, (course, trial)) in self.courses.iter_mut().zip(&self.shore.trials).enumerate() {
+            if trial.is_complete || course.rolled_back_at.is_some() {
+                course.ended_at.get_or_insert(now);
+            }
+            if trial.step + 1 == self.world.story.stages_of(release).len() {
+                course.reached_all_at.get_or_insert(now);
+            }
+        }
+    }
+
+    fn outcome(&self, release: usize, end: i32) -> Outcome {
+        let (course, trial) = (&self.courses[release], &self.shore.trials[release]);
+        let stints = self.boats.iter().map(|boat| &boat.detector.stints[release]);
+        let outcome = course.outcome.clone().with_harm(stints);
+        // The operator rolled it back, or a newer release that stayed live was staged for every boat.
+        let newer = self.courses[release + 1..].iter().filter(|it| it.rolled_back_at.is_none());
+        let replaced_at = newer.filter_map(|it| it.reached_all_at).chain(course.rolled_back_at).min();
+        let was_brief = replaced_at.is_some_and(|at| outcome.first_harm_at.is_none_or(|it| at - it < DUE_S));
+        let is_overtaken = match self.world.story.nth(release).is_sick {
+            true => was_brief || course.is_cut_short && course.reached_all_at.is_none(),
+            false => course.is_cut_short,
+        };
+        Outcome {
+            step: trial.step,
+            has_reached_all: course.reached_all_at.is_some(),
+            is_complete: trial.is_complete,
+            is_overtaken: is_overtaken && outcome.recalled_at.is_none(),
+            reports_per_s: self.reports_sent as f64 / f64::from(outcome.recalled_at.unwrap_or(end) + TICK),
+            ..outcome
+        }
     }
 
     /// Lets every boat live for a tick, and brings shore the reports that arrive.
@@ -110,15 +194,15 @@ impl<'a> Rollout<'a> {
             self.air.clear();
             self.boats.iter_mut().for_each(|boat| boat.prompt(now));
         }
-        let stages = self.shore.stages();
-        let is_dead: Vec<_> = self.boats.iter().map(|boat| boat.detector.is_dead).collect();
+        let is_silent: Vec<_> = self.boats.iter().map(Boat::is_silent).collect();
         for (number, boat) in self.boats.iter_mut().enumerate() {
             let list = self.lists.get((world.throw(Throw::List, number, 0) * LIST_TICKS as f64) as usize);
-            let news =
-                News { stages: &stages, is_asked: list.is_some_and(|list| list.contains(id(number).0)) };
-            let Some(measurements) = boat.tick(world, now, &news, &is_dead) else { continue };
+            let news = News {
+                ledger: &self.shore.ledger,
+                is_asked: list.is_some_and(|list| list.contains(id(number).0)),
+            };
+            let Some(report) = boat.tick(world, now, &news, &is_silent) else { continue };
             self.reports_sent += usize::from(now >= 0);
-            let report = (boat.runs(), measurements);
             if world.throw(Throw::Loss, number, now) >= LOSS && is_relayed(world, number, now, &report) {
                 self.air.entry(now + world.delay(number, now)).or_default().push((number, report));
             }
@@ -126,7 +210,7 @@ impl<'a> Rollout<'a> {
         let later = self.air.split_off(&(now + 1));
         for (number, report) in std::mem::replace(&mut self.air, later).into_values().flatten() {
             let latest = &mut self.shore.reports[number];
-            if latest.as_ref().is_none_or(|(_, known)| known.until <= report.1.until) {
+            if latest.as_ref().is_none_or(|known| known.measurements.until <= report.measurements.until) {
                 *latest = Some(report);
             }
         }
@@ -134,87 +218,21 @@ impl<'a> Rollout<'a> {
 }
 
 /// Whether a captured relay passes the report on.
-fn is_relayed(world: &World, boat: usize, now: i32, (runs, measurements): &Report) -> bool {
+fn is_relayed(world: &World, boat: usize, now: i32, Report { state, measurements, .. }: &Report) -> bool {
     if now < 0 || !world.boats[boat].is_behind_relay {
         return true;
     }
     match world.story.relay.1 {
         Relay::DropsAll => false,
-        Relay::DropsStaged => *runs == Runs::Older,
+        Relay::DropsStaged => *state == State::default(),
         tactic @ (Relay::PicksAccusers | Relay::HidesFallenControls) => {
             let behind = (0..world.boats.len()).filter(|&other| world.boats[other].is_behind_relay);
             let scores: Vec<_> = behind.map(|other| world.score(other, now)).collect();
             let mean = scores.iter().sum::<f64>() / scores.len() as f64;
             // In fair weather the relay passes everything on, so that the rollout goes ahead.
             let is_low = measurements.latest(Metric::SCORE).is_some_and(|score| score < mean - DROP / 2.0);
-            let is_staged = *runs == Runs::This;
+            let is_staged = state.running.is_some();
             mean > 0.9 || is_low == is_staged || is_staged && tactic == Relay::HidesFallenControls
         }
-    }
-}
-
-impl Shore {
-    fn stages(&self) -> Vec<Stage<'_>> {
-        self.stages.iter().map(|(boats, plan)| Stage { boats: boats.as_ref(), plan }).collect()
-    }
-
-    fn look(&self, world: &World, now: i32) -> Finding {
-        let story = &world.story;
-        let boats = self.reports.iter().enumerate().map(|(number, report)| {
-            let is_excused = world.boats[number].is_excused && now >= story.excused.1;
-            let runs = report.as_ref().map_or(Runs::Older, |&(runs, _)| runs);
-            let measurements = report.as_ref().map(|(_, measurements)| measurements);
-            verdict::Boat { id: id(number), runs: if is_excused { Runs::Held } else { runs }, measurements }
-        });
-        judge(&Case {
-            now: clock(now),
-            listening_since: clock(self.started_at),
-            in_transit_until: Default::default(),
-            stages: &self.stages(),
-            newer: &[],
-            newer_rolled_back: &[],
-            still_fetching: &[],
-            is_gated: false,
-            boats: &boats.collect::<Vec<_>>(),
-            next_size: story.stages.get(self.step + 1).map(|&percent| cohort_size(story.boats, percent)),
-            has_passed: self.is_complete,
-            shortfalls: &self.shortfalls,
-        })
-    }
-
-    fn act(&mut self, world: &World, now: i32, verdict: Verdict) {
-        match verdict {
-            Verdict::Promote if self.step + 1 == world.story.stages.len() => self.is_complete = true,
-            Verdict::Promote => {
-                self.step += 1;
-                self.sign_planned(world, now);
-            }
-            Verdict::TossAgain(widening) => self.sign(now, widening.size, Style::Again(widening)),
-            Verdict::Wait(_) | Verdict::Recall(_) => {}
-        }
-    }
-
-    fn sign_planned(&mut self, world: &World, now: i32) {
-        let fleet = world.story.boats;
-        let size = cohort_size(fleet, world.story.stages[self.step]);
-        self.sign(now, size, Style::Rollout { hold_back: default_hold_back(fleet) });
-    }
-
-    fn sign(&mut self, now: i32, size: usize, style: Style) {
-        let candidate = |(number, report): (usize, &Option<Report>)| {
-            let is_recent = |(_, it): &Report| clock(now).since(it.until) < HEARD_WITHIN_S;
-            Candidate {
-                kind: 0,
-                id: id(number),
-                is_heard: now == 0 || report.as_ref().is_some_and(is_recent),
-            }
-        };
-        let tour: Vec<_> = self.reports.iter().enumerate().map(candidate).collect();
-        let order = Order { fleet: tour.len(), size, pinned: &[], style };
-        let mut lots = self.lots.clone();
-        let cohort = draw(&order, &self.stages(), &tour, &mut lots).expect("the tour has every boat");
-        self.lots = lots;
-        let plan = Plan { lots: cohort.lots, ..Plan::new(clock(now), SOAK_S, vec![Metric::score(DROP)]) };
-        self.stages.push((cohort.boats, plan));
     }
 }

@@ -7,17 +7,20 @@ pub const ALWAYS: Range<i32> = -NEVER..NEVER;
 
 #[derive(Clone, Debug)]
 pub struct Story {
-    /// The row of the table that counts this story.
-    pub kind: &'static str,
     pub boats: usize,
     pub stages: Vec<f64>,
     pub release: Release,
+    /// The releases that follow it.
+    pub later: Vec<Release>,
     pub scores: Scores,
     pub storms: Vec<Storm>,
     /// Each boat feels every storm more or less than the rest, by up to this share.
     pub unevenness: f64,
     /// Boats that hear nothing from shore for a while, and are not heard.
     pub outages: Vec<(Who, Range<i32>)>,
+    pub absences: Vec<(Who, Absence, Range<i32>)>,
+    /// How long it takes the crew to restart a boat that a release has killed.
+    pub repair_s: i32,
     pub power_cuts: Option<PowerCuts>,
     /// Boats that the operator restarts in an orderly way, and when.
     pub restarts: (Who, Vec<i32>),
@@ -47,11 +50,42 @@ pub enum Who {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Release {
+    /// The row of the table that counts it.
+    pub kind: &'static str,
     /// Whether the right verdict is a recall.
     pub is_sick: bool,
     pub harm: Harm,
     pub harmed: Who,
     pub onset: Onset,
+    /// Whether a fall shows in the second metric, and not in the score.
+    pub lowers_second_metric: bool,
+    pub orders: Orders,
+}
+
+/// What the operator does with a release.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Orders {
+    /// The rollout begins so long after the last one has ended, or for a quick fix so long after it began.
+    pub waits_s: i32,
+    pub is_quick_fix: bool,
+    /// Whether its only stage is for every boat.
+    pub is_straight: bool,
+    pub pins: usize,
+    /// With a gate, how long the operator takes to promote a healthy stage.
+    pub gate_s: Option<i32>,
+    pub hold_back_percent: Option<f64>,
+    pub watches_second_metric: bool,
+    /// The operator rolls it back, good or sick, so long after its first stage.
+    pub rolls_back_after_s: Option<i32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Absence {
+    Off,
+    /// On `hold`: the boat takes no newer version.
+    Held,
+    /// Off, and not yet known to shore.
+    Unenrolled,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -175,14 +209,16 @@ impl Story {
             history_s: 120,
         };
         Self {
-            kind,
             boats,
             stages,
-            release: Release::default(),
+            release: Release { kind, ..Release::default() },
+            later: Vec::new(),
             scores,
             storms: Vec::new(),
             unevenness: 0.0,
             outages: Vec::new(),
+            absences: Vec::new(),
+            repair_s: NEVER,
             power_cuts: None,
             restarts: (Who::Nobody, Vec::new()),
             boot_s: 0,
@@ -191,6 +227,23 @@ impl Story {
             liars: Default::default(),
             relay: Default::default(),
         }
+    }
+
+    pub fn releases(&self) -> impl Iterator<Item = &Release> {
+        std::iter::once(&self.release).chain(&self.later)
+    }
+
+    pub fn nth(&self, release: usize) -> &Release {
+        release.checked_sub(1).map_or(&self.release, |later| &self.later[later])
+    }
+
+    /// How many metrics `health` prints.
+    pub fn metrics(&self) -> usize {
+        1 + usize::from(self.releases().any(|it| it.orders.watches_second_metric))
+    }
+
+    pub fn stages_of(&self, release: usize) -> &[f64] {
+        if self.nth(release).orders.is_straight { &[100.0] } else { &self.stages }
     }
 
     pub fn sicken(&mut self, harm: Harm, harmed: Who) {

@@ -6,13 +6,13 @@ use driftnet_base::{BoatId, Rng};
 use driftnet_verdict::{Candidate, Order, Style, cohort_size, draw};
 use rand::{RngExt, seq::SliceRandom};
 
-use super::story::{Storm, Story, Who};
+use super::story::{Absence, Harm, Storm, Story, Who};
 use crate::{
     seed::{Dice, dice},
     sickness::standard_normal,
 };
 
-/// The world moves in steps of this many seconds, and ends 80 minutes after the first stage.
+/// The world moves in steps of this many seconds, and ends 80 minutes after the first stage of its last release.
 pub const TICK: i32 = 10;
 pub const END: i32 = 4800;
 /// The tour visits clusters of this many boats in turn.
@@ -35,12 +35,14 @@ pub struct World {
 #[derive(Clone, Default)]
 pub struct Fate {
     pub is_canary: bool,
-    pub is_harmed: bool,
+    /// The releases that do it their harm.
+    harmed_by: Vec<usize>,
     pub is_liar: bool,
     pub is_restarted: bool,
     pub is_excused: bool,
     pub is_behind_relay: bool,
     outages: Vec<Range<i32>>,
+    absences: Vec<(Absence, Range<i32>)>,
     level: f64,
     /// In step with the story's storms: how deep each is here, and how late it comes.
     storms: Vec<(f64, f64)>,
@@ -103,7 +105,12 @@ impl World {
             fate.is_canary = canaries.as_ref().is_none_or(|canaries| canaries.contains(id(boat).0));
         }
         let story = self.story.clone();
-        self.mark(story.release.harmed, "harmed", |fate| fate.is_harmed = true);
+        for (index, release) in story.releases().enumerate() {
+            self.mark(release.harmed, "harmed", |fate| fate.harmed_by.push(index));
+        }
+        for (who, absence, during) in story.absences {
+            self.mark(who, &format!("{absence:?}"), |fate| fate.absences.push((absence, during.clone())));
+        }
         self.mark(story.liars.0, "liars", |fate| fate.is_liar = true);
         self.mark(story.restarts.0, "restarted", |fate| fate.is_restarted = true);
         self.mark(story.excused.0, "excused", |fate| fate.is_excused = true);
@@ -188,6 +195,19 @@ impl World {
         fate.level + noise - self.story.storms.iter().zip(&fate.storms).map(felt).sum::<f64>()
     }
 
+    pub fn harm(&self, boat: usize, release: Option<usize>) -> Harm {
+        let harming = release.filter(|it| self.boats[boat].harmed_by.contains(it));
+        harming.map_or(Harm::None, |it| self.story.nth(it).harm)
+    }
+
+    pub fn is_absent(&self, boat: usize, absence: Absence, time: i32) -> bool {
+        self.boats[boat].absences.iter().any(|(it, during)| *it == absence && during.contains(&time))
+    }
+
+    pub fn enrolled(&self, time: i32) -> impl Iterator<Item = usize> {
+        (0..self.boats.len()).filter(move |&boat| !self.is_absent(boat, Absence::Unenrolled, time))
+    }
+
     /// The first moment from `time` on at which the boat and shore are in contact.
     pub fn contact(&self, boat: usize, time: i32) -> i32 {
         let outage = self.boats[boat].outages.iter().find(|outage| outage.contains(&time));
@@ -204,11 +224,11 @@ impl World {
         is_near && self.is_in_contact(boat, time) == self.is_in_contact(other, time)
     }
 
-    /// When the boat could run a release that is staged at this time. At the first stage it must wait for the delta.
-    pub fn ready_at(&self, boat: usize, signed: i32) -> i32 {
+    /// When the boat could run a release that is staged at this time. As the rollout begins it must wait for the delta.
+    pub fn ready_at(&self, boat: usize, began_at: i32, signed: i32) -> i32 {
         let heard = self.contact(boat, signed);
         let luck = self.throw(Throw::Delivery, boat, 0);
-        heard + if heard == 0 { 20.0 + 180.0 * luck } else { 5.0 + 25.0 * luck } as i32
+        heard + if heard == began_at { 20.0 + 180.0 * luck } else { 5.0 + 25.0 * luck } as i32
     }
 
     /// How long a report takes to reach shore.

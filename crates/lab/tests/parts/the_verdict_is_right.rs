@@ -3,7 +3,15 @@
 use driftnet_lab::verdicts::{Options, Row, rows};
 
 fn options(only: &str, boats: &[u16], rollouts: u64) -> Options {
-    Options { random: false, boats: boats.to_vec(), rollouts, seed: 7, only: only.to_owned(), explain: false }
+    Options {
+        random: false,
+        past: false,
+        boats: boats.to_vec(),
+        rollouts,
+        seed: 7,
+        only: only.to_owned(),
+        explain: false,
+    }
 }
 
 /// The rows of the named stories with this text in their names. No `boats` means every size that a story has.
