@@ -3,7 +3,7 @@
 //! No lot chose the two sides, so chance cannot be reckoned. Instead the falls must follow the release in a way that weather
 //! does not: they came with each boat's own switch, or they struck most of a stage, or half the fleet.
 
-use driftnet_base::{BitSet, BoatMap};
+use driftnet_base::{BitSet, BoatId, BoatMap};
 
 use crate::{
     Boat, Draw, Evidence, Rule, Toss,
@@ -132,9 +132,22 @@ impl<'a> Standings<'a> {
             let group = groups.get(it.boat.id).into_iter().flat_map(|toss| toss.members());
             let mates = group.filter(|&id| id != it.boat.id && !left_out.contains(id.0));
             let mates = mates.filter(|&id| self.scene.boat(id).is_some_and(|it| it.measurements.is_some()));
-            mates.map(|id| !down.contains(id.0)).reduce(|one, other| one || other).unwrap_or(if_alone)
+            mates
+                .map(|id| !down.contains(id.0) && !self.shares_the_fall(id, it))
+                .reduce(|one, other| one || other)
+                .unwrap_or(if_alone)
         };
         2 * fallen.iter().filter(is_beside).count() > fallen.len()
+    }
+
+    /// Whether the mate is down from the time of the fallen boat's baseline. If it was staged later, it may have taken its
+    /// own baseline in the storm that felled the other.
+    fn shares_the_fall(&self, mate: BoatId, fallen: &Staged) -> bool {
+        let gain = |slots: u32| {
+            let (heard, subject) = (self.scene.boat(mate)?.measurements?, fallen.fall?.subject);
+            Some(subject.gain(subject.change(heard, self.scene.tag(fallen.stage), heard.last(slots))?))
+        };
+        WINDOW_SLOTS.into_iter().find_map(gain).is_some_and(|gain| gain <= -1.0)
     }
 }
 

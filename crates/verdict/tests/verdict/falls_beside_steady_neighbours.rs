@@ -93,3 +93,15 @@ fn shore_asks_whether_the_falls_have_lasted() {
         recalls(&mut fleet, 10, falls)
     }));
 }
+
+/// The mates take their own baselines in the storm, and so never fall.
+#[test]
+fn a_storm_over_a_region_that_begins_as_a_stage_switches_recalls_nothing() {
+    let mut fleet = Fleet::new(100);
+    fleet.stage(3, &[], ROLLOUT);
+    fleet.sail(300, |_| WELL);
+    for size in [40, 100] {
+        fleet.stage(size, &[], ROLLOUT);
+        assert!(!recalls(&mut fleet, 600, |boat| boat.id.0 <= 20), "{size}: {:?}", fleet.recall());
+    }
+}
