@@ -52,7 +52,11 @@ fn release(boats: usize, last: Option<&Release>, dice: &mut Dice) -> Release {
     // One fix in five mends nothing.
     let unmended = last.filter(|it| it.is_sick && dice.random_bool(0.2)).copied();
     let release = unmended.unwrap_or_else(|| {
-        let release = random::story(boats, dice.random_bool(0.4), dice).release;
+        let mut release = random::story(boats, dice.random_bool(0.4), dice).release;
+        // Harm is reckoned from the first version, so a gain would make the next good release a loss.
+        if let Harm::LowersScore(by) = &mut release.harm {
+            *by = by.max(0.0);
+        }
         let lowers = release.is_sick && matches!(release.harm, Harm::LowersScore(_));
         Release { lowers_second_metric: lowers && dice.random_bool(0.15), ..release }
     });
