@@ -3,7 +3,10 @@
 use driftnet_base::BoatId;
 use driftnet_verdict::*;
 
-use crate::fleet::{Fleet, Member, WELL, time};
+use crate::{
+    fleet::{Fleet, Member, WELL, time},
+    voyage::Voyage,
+};
 
 /// Version 2 has soaked where the plain rule, lots or a holdback judge it. Also returns the boats that will leave it.
 fn fleets() -> impl Iterator<Item = (Fleet, Vec<BoatId>)> {
@@ -85,4 +88,21 @@ fn a_boat_is_named_for_faults_only_once_they_cannot_be_the_last_versions() {
     (0..4).for_each(|_| each(&mut fleet, &ailing, Logbook::note_failed_sample));
     fleet.sail(20, |_| WELL);
     assert_eq!(fleet.finding().tally.fallen, ailing);
+}
+
+/// Only the boats that the lot left behind revert, and they take their baselines again in the storm. See journal/334.
+#[test]
+#[should_panic(expected = "recalled, with a rollback: true")]
+fn the_rollback_of_an_older_version_in_a_storm_does_not_recall_the_next() {
+    for rolls_back in [false, true] {
+        let mut voyage = Voyage::new(100);
+        voyage.stage_all(2);
+        voyage.sail(900, |_| WELL);
+        voyage.stage(3, 25, &[], Style::Rollout { hold_back: 0 });
+        voyage.sail(400, |_| WELL);
+        if rolls_back {
+            voyage.roll_back(2);
+        }
+        assert!(!voyage.recalls(3, 600, |_| 0.8), "recalled, with a rollback: {rolls_back}");
+    }
 }
