@@ -22,24 +22,24 @@ random restart of shore. Version 0.2.0 and 0.1.0 were not measured with them.
 
 ## Figures
 
-Each size up to 100 has 450 stories of seed 5001. The largest has 50 stories of each seed from 5001 to 5008. Nothing was
+Each size up to 100 has 450 stories of seed 5001. The largest has 50 stories of each seed from 5001 to 5009. Nothing was
 tuned on these seeds. A story of 900 boats takes about six seconds of one core, so no test plays them.
 
 | Boats | 3 | 6 | 12 | 30 | 100 | 900 |
 |---|--:|--:|--:|--:|--:|--:|
-| Good releases | 1,124 | 1,098 | 1,154 | 1,132 | 1,164 | 977 |
-| Of those, recalled | 51 | 28 | 33 | 19 | 65 | 35 |
-| Unfinished after 80 minutes | 119 | 52 | 40 | 55 | 17 | 14 |
-| Overtaken by the operator | 192 | 218 | 240 | 236 | 248 | 209 |
-| Sick releases | 878 | 920 | 877 | 917 | 859 | 801 |
-| Of those, missed | 163 | 177 | 133 | 107 | 31 | 10 |
-| Held for a person to decide | 128 | 87 | 21 | 58 | 28 | 18 |
-| Overtaken by the operator | 149 | 113 | 104 | 79 | 57 | 44 |
+| Good releases | 1,124 | 1,098 | 1,154 | 1,132 | 1,164 | 1,076 |
+| Of those, recalled | 51 | 28 | 33 | 19 | 65 | 37 |
+| Unfinished after 80 minutes | 119 | 52 | 40 | 55 | 17 | 15 |
+| Overtaken by the operator | 192 | 218 | 240 | 236 | 248 | 230 |
+| Sick releases | 878 | 920 | 877 | 917 | 859 | 907 |
+| Of those, missed | 163 | 177 | 133 | 107 | 31 | 11 |
+| Held for a person to decide | 128 | 87 | 21 | 58 | 28 | 22 |
+| Overtaken by the operator | 149 | 113 | 104 | 79 | 57 | 46 |
 | Passed a stage beside gross falls | 1 | 2 | 0 | 4 | 1 | 0 |
 | Stayed healthy beside gross falls | 4 | 5 | 3 | 8 | 2 | 0 |
 
 The aim was that no stage passes beside gross falls, and that 2,000 releases among 900 boats have at most 5 wrong verdicts
-and 20 that need a person. Neither is met: those 1,778 releases had 45 and 32.
+and 20 that need a person. Neither is met: those 1,983 releases had 48 and 37.
 [Entry 334](334-what-the-stories-with-a-past-find.md) sorts them.
 
 ## A wrong truth
