@@ -1,11 +1,17 @@
-"""Withdrawing a key loses something that should outlast it, or leaves something that should go with it."""
+"""Withdrawing a key or a version loses what should outlast it, or leaves what should go with it."""
 
-from harness.commands import must, office, run
-from harness.fleets import fleet
+import shutil
+import time
+
+from harness.commands import must, office, publish, rotate, run, stage_for_all
+from harness.daemons import launch, start, stop
+from harness.detectors import STEADY
+from harness.fleets import configure, fleet, make_stations
 from harness.models import model
 from harness.network import shell
-from harness.outcome import demand, slow
+from harness.outcome import demand, slow, until
 from harness.setting import CONTROL, FLEET, TOP
+from harness.status import running, status
 
 
 def export_records():
@@ -35,3 +41,58 @@ def test_a_tracks_outside_key_is_replaced_by_a_file():
         return
     is_kept = "keeps its own key" in done.text
     demand(is_kept, f"the track keeps its key: {is_kept}")
+
+
+def test_a_number_that_a_rotation_voided_blocks_a_later_rotation():
+    """`rotate` must accept a whole export, 67 releases after a rotation voided one that it had not seen.
+
+    In the control the first rotation has seen the release that it withdraws."""
+    fleet("auk")
+    if CONTROL:
+        publish(model("voided"), "--yes")
+        keys = rotate("release", "--withdraw", "unstaged")
+    else:
+        old_key = shutil.copy(FLEET / "release.key", TOP / "old.key")
+        keys = rotate("release")
+        publish(model("voided"), "--yes", key=old_key)
+    must("import", FLEET / "amendments", "--withdraw")
+    for number in range(67):
+        publish(model(f"later-{number}"), "--yes", key=keys["release"])
+    done = run("rotate", "--fleet", FLEET, "--records", export_records(), "release", at=".")
+    demand(done.code == 0, f"`rotate` gave {done}")
+
+
+@slow
+def test_a_rolled_back_configs_command_still_runs():
+    """A boat must stop using the `activate` of a config that was rolled back, though its own file has none.
+
+    In the control its own file has one."""
+    track, marks = ["--track", "driftnet-config"], TOP / "auk/marks"
+
+    def runs_config(version):
+        return until(lambda: status("auk", *track).get("running") == version, 150)
+
+    make_stations(["auk"], model("v1"))
+    configure("shore", ["auk"])
+    configure("auk", ["shore"], STEADY + ("activate = 'true'\nstop = 'true'\n" if CONTROL else ""))
+    start("shore")
+    launch("auk")
+    key = office("new-track", "driftnet-config", "--json").json["key"]
+    must("import", FLEET / "driftnet-config.track")
+    (TOP / "config.toml").write_text(
+        "[detector]\nactivate = 'echo $DRIFTNET_VERSION >> marks'\nstop = 'true'\n"
+    )
+    publish(TOP / "config.toml", "--yes", *track, key=TOP / key)
+    stage_for_all(2, "--soak", "10s", *track)
+    assert runs_config(2) and until(marks.exists, 60), "auk did not use config 2"
+    must("rollback", 2, *track)
+    assert runs_config(1), "auk did not leave config 2"
+    time.sleep(10)
+    stop("auk")
+    marks.write_text("")
+    launch("auk")
+    publish(model("v2"), "--yes")
+    stage_for_all(2)
+    assert until(lambda: running("auk") == 2, 120), "auk did not take version 2"
+    loaded = until(marks.read_text, 5).split()
+    demand(not loaded, f"after the rollback, config 2's command loaded the versions {loaded}")

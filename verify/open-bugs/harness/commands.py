@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.outcome import until
-from harness.setting import FLEET, PROGRAM, TOP
+from harness.setting import FLEET, TOP, program_at
 
 
 @dataclass
@@ -41,7 +41,7 @@ def run(
 ) -> Done:
     """`under` is a command that runs the program, such as strace."""
     ended = subprocess.run(
-        [str(word) for word in (*under, PROGRAM, *words)],
+        [str(word) for word in (*under, program_at(at), *words)],
         cwd=TOP / at,
         env={**os.environ, **(env or {})},
         timeout=limit,

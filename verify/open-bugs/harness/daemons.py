@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.network import inside
 from harness.outcome import until
-from harness.setting import PROGRAM, TOP
+from harness.setting import PROGRAM, TOP, program_at
 from harness.status import log, status
 
 daemons: dict[str, subprocess.Popen[bytes]] = {}
@@ -26,7 +26,7 @@ def spawn(
 
 def try_start(*names: str, env: Mapping[str, str] | None = None) -> bool:
     for name in names:
-        daemons[name] = spawn(name, [PROGRAM, "shore" if name.startswith("shore") else "boat"], env)
+        daemons[name] = spawn(name, [program_at(name), "shore" if name.startswith("shore") else "boat"], env)
     return all(map(_answers, names))
 
 

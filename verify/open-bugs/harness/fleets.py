@@ -14,11 +14,20 @@ from harness.outcome import until
 from harness.setting import FLEET, TOP
 from harness.status import JSON_LOG, NOTIFY, all_have_scores, status
 
+# The two ends of a lone shore's backhaul.
+TAKES_GATEWAYS = '[backhaul]\nlisten = "127.0.0.1:7475"\n'
+GATEWAY = '[backhaul]\nshores = ["127.0.0.1:7475"]\n'
+
 
 def make_stations(boats: list[str], first: Path, *options: object) -> None:
     must("new-fleet", FLEET, "--model", first, *options, at=".")
     office("enrol", "--out", TOP, *boats)
     office("new-shore", "--out", "shore")
+
+
+def certify(*stations: str) -> None:
+    for name in stations:
+        office("certify", name, "--out", f"{name}/identity")
 
 
 def config(station: str) -> Path:

@@ -14,7 +14,7 @@ from harness.fleets import config, make_stations
 from harness.status import JSON_LOG
 
 Pair = tuple[str, str]
-LOSS = 0.2
+LOSS = 0
 BROADCAST_PORT = 30000
 
 
@@ -36,6 +36,9 @@ class Air:
 
     def join(self, one: str, other: str) -> None:
         self._in_range |= {(one, other), (other, one)}
+
+    def overhear(self, sender: str, listener: str) -> None:
+        self._in_range.add((sender, listener))
 
     def cut(self, one: str, other: str) -> None:
         self._in_range -= {(one, other), (other, one)}

@@ -4,7 +4,7 @@ import json
 import subprocess
 from typing import Any
 
-from harness.setting import PROGRAM, TOP
+from harness.setting import TOP, program_at
 
 NOTIFY = "[notify]\ncommand = 'printenv DRIFTNET_KIND >> notified'\n"
 JSON_LOG = '[log]\nformat = "json"\n'
@@ -12,7 +12,7 @@ JSON_LOG = '[log]\nformat = "json"\n'
 
 def status(at: str = "shore", *words: str) -> dict[str, Any]:
     """Empty if the station does not answer."""
-    command = [PROGRAM, "status", "--json", *words]
+    command = [program_at(at), "status", "--json", *words]
     try:
         done = subprocess.run(command, cwd=TOP / at, capture_output=True, check=True, timeout=10)
     except subprocess.SubprocessError:
@@ -21,17 +21,19 @@ def status(at: str = "shore", *words: str) -> dict[str, Any]:
 
 
 def audit(at: str = "shore") -> str:
-    return subprocess.check_output([PROGRAM, "status", "--audit"], cwd=TOP / at, text=True, timeout=100)
+    return subprocess.check_output(
+        [program_at(at), "status", "--audit"], cwd=TOP / at, text=True, timeout=100
+    )
 
 
 def running(boat: str) -> int | None:
     return status(boat).get("running")
 
 
-def reported() -> dict[str, int | None]:
+def reported(at: str = "shore") -> dict[str, int | None]:
     """The version that shore says each boat runs."""
     return {
-        it["name"]: it["report"] and it["report"]["state"]["running"] for it in status()["fleet"]["boats"]
+        it["name"]: it["report"] and it["report"]["state"]["running"] for it in status(at)["fleet"]["boats"]
     }
 
 

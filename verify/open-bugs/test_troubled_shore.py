@@ -1,1 +1,0 @@
-"""A shore that takes the place of a lost one never works."""
