@@ -1,10 +1,8 @@
 """The operator's commands. Each runs in the folder of the station `at`, and is written to the test's log."""
 
 import json
-import os
 import subprocess
 import time
-from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -32,19 +30,11 @@ class Done:
         return f"exit {self.code} ({last_line})"
 
 
-def run(
-    *words: object,
-    at: str = "shore",
-    env: Mapping[str, str] | None = None,
-    limit: float = 240,
-    under: Sequence[object] = (),
-) -> Done:
-    """`under` is a command that runs the program, such as strace."""
+def run(*words: object, at: str = "shore") -> Done:
     ended = subprocess.run(
-        [str(word) for word in (*under, program_at(at), *words)],
+        [str(word) for word in (program_at(at), *words)],
         cwd=TOP / at,
-        env={**os.environ, **(env or {})},
-        timeout=limit,
+        timeout=240,
         capture_output=True,
         errors="replace",
     )

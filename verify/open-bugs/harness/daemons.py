@@ -1,8 +1,7 @@
 """Starts and ends stations. The test's namespace ends whatever is left."""
 
-import os
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness.network import inside
@@ -13,20 +12,16 @@ from harness.status import log, status
 daemons: dict[str, subprocess.Popen[bytes]] = {}
 
 
-def spawn(
-    at: str, command: Sequence[str], env: Mapping[str, str] | None = None, log_name: str = "log"
-) -> subprocess.Popen[bytes]:
+def spawn(at: str, command: Sequence[str], log_name: str = "log") -> subprocess.Popen[bytes]:
     """Starts a process in a station's folder and network."""
     with open(TOP / at / log_name, "ab") as out:
         words = [*inside.get(at, []), *command]
-        return subprocess.Popen(
-            words, cwd=TOP / at, env={**os.environ, **(env or {})}, stdout=out, stderr=out
-        )
+        return subprocess.Popen(words, cwd=TOP / at, stdout=out, stderr=out)
 
 
-def try_start(*names: str, env: Mapping[str, str] | None = None) -> bool:
+def try_start(*names: str) -> bool:
     for name in names:
-        daemons[name] = spawn(name, [program_at(name), "shore" if name.startswith("shore") else "boat"], env)
+        daemons[name] = spawn(name, [program_at(name), "shore" if name.startswith("shore") else "boat"])
     return all(map(_answers, names))
 
 
@@ -34,14 +29,14 @@ def _answers(name: str) -> bool:
     return bool(until(lambda: status(name), 30, 0.1))
 
 
-def start(*names: str, env: Mapping[str, str] | None = None) -> None:
-    assert try_start(*names, env=env), {name: log(name)[-300:] for name in names if not status(name)}
+def start(*names: str) -> None:
+    assert try_start(*names), {name: log(name)[-300:] for name in names if not status(name)}
 
 
-def launch(*boats: str, package: str = PROGRAM) -> None:
+def launch(*boats: str) -> None:
     """Starts boats as their unit does, under the launcher that is beside the program."""
     for boat in boats:
-        daemons[boat] = spawn(boat, [str(Path(package).with_name("driftnet-launcher")), package, "boat"])
+        daemons[boat] = spawn(boat, [str(Path(PROGRAM).with_name("driftnet-launcher")), PROGRAM, "boat"])
         assert _answers(boat), log(boat)[-300:]
 
 
@@ -55,14 +50,3 @@ def stop(*names: str) -> None:
     for name in names:
         daemons[name].terminate()
         daemons[name].wait(60)
-
-
-def wrong_clock(setting: str) -> dict[str, str]:
-    """The environment of a daemon whose wall clock is set in faketime's way, such as "+2h"."""
-    library = subprocess.check_output("faketime -m -f +0 printenv LD_PRELOAD".split(), text=True).strip()
-    return {
-        "LD_PRELOAD": library,
-        "FAKETIME": setting,
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "NO_FAKE_STAT": "1",
-    }

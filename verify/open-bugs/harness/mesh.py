@@ -1,11 +1,8 @@
-"""Fleets whose frames go through a relay, which knows who is in range and loses a fifth of them."""
+"""Fleets whose frames go through a relay, which knows who is in range."""
 
-import random
 import selectors
 import socket
 import threading
-import time
-from collections import Counter, deque
 from pathlib import Path
 
 from harness.daemons import start
@@ -14,7 +11,6 @@ from harness.fleets import config, make_stations
 from harness.status import JSON_LOG
 
 Pair = tuple[str, str]
-LOSS = 0
 BROADCAST_PORT = 30000
 
 
@@ -23,11 +19,7 @@ class Air:
 
     def __init__(self, names: list[str]) -> None:
         self.ports = {name: port for port, name in enumerate(names, 20001)}
-        self.delay_s = 0.0
-        self.longest_frame: dict[Pair, int] = {}
-        self.bytes_sent: Counter[Pair] = Counter()
         self._in_range: set[Pair] = set()
-        self._on_the_way: deque[tuple[float, Pair, bytes]] = deque()
         self._selector = selectors.DefaultSelector()
         self._listen(BROADCAST_PORT, names)
         # The others know a station by the address of its stand-in.
@@ -53,31 +45,20 @@ class Air:
     def _carry(self) -> None:
         senders = {port: name for name, port in self.ports.items()}
         while True:
-            wait = max(0, self._on_the_way[0][0] - time.monotonic()) if self._on_the_way else 1
-            for key, _ in self._selector.select(wait):
+            for key, _ in self._selector.select():
                 antenna, listeners = key.data
                 frame, (_, port) = antenna.recvfrom(2048)
+                sender = senders.get(port, "")
                 for listener in listeners:
-                    self._send((senders.get(port, ""), listener), frame)
-            while self._on_the_way and self._on_the_way[0][0] <= time.monotonic():
-                _due, (sender, listener), frame = self._on_the_way.popleft()
-                self._stand_ins[sender].sendto(frame, ("127.0.0.1", self.ports[listener]))
-
-    def _send(self, pair: Pair, frame: bytes) -> None:
-        if pair not in self._in_range:
-            return
-        self.bytes_sent[pair] += len(frame)
-        if random.random() >= LOSS and len(frame) <= self.longest_frame.get(pair, len(frame)):
-            self._on_the_way.append((time.monotonic() + self.delay_s, pair, frame))
+                    if (sender, listener) in self._in_range:
+                        self._stand_ins[sender].sendto(frame, ("127.0.0.1", self.ports[listener]))
 
 
 def line(*names: str) -> list[Pair]:
     return list(zip(names, names[1:], strict=False))
 
 
-def mesh_fleet(
-    first: Path, links: list[Pair], kind: str = "links", aboard: str = UNHURRIED, started: bool = True
-) -> Air:
+def mesh_fleet(first: Path, links: list[Pair]) -> Air:
     """A fleet in which these pairs of stations are in range."""
     names = list(dict.fromkeys(name for pair in links for name in pair))
     make_stations([name for name in names if name != "shore"], first)
@@ -86,9 +67,8 @@ def mesh_fleet(
         air.join(*pair)
     for name in names:
         config(name).write_text(
-            f'[radio]\nkind = "{kind}"\nrate = "2Mbps"\nbind = "127.0.0.1:{air.ports[name]}"\n'
-            f'broadcast = "127.0.0.1:{BROADCAST_PORT}"\n{JSON_LOG}{"" if name == "shore" else aboard}'
+            f'[radio]\nkind = "links"\nrate = "2Mbps"\nbind = "127.0.0.1:{air.ports[name]}"\n'
+            f'broadcast = "127.0.0.1:{BROADCAST_PORT}"\n{JSON_LOG}{"" if name == "shore" else UNHURRIED}'
         )
-        if started:
-            start(name)
+        start(name)
     return air

@@ -10,24 +10,19 @@ def noise(seed: int | str, size: int) -> bytes:
     return random.Random(seed).randbytes(size)
 
 
-def model(tag: str, score: float = 0.9, /, **files: bytes) -> Path:
+def model(tag: str, /, **files: bytes) -> Path:
     """Has the same 100 kB of weights each time, unless `files` gives others."""
     folder = TOP / "models" / tag
     folder.mkdir(parents=True, exist_ok=True)
-    usual = {"tag": tag.encode(), "score": f"{score}\n".encode(), "weights": noise(1, 100_000)}
+    usual = {"tag": tag.encode(), "score": b"0.9\n", "weights": noise(1, 100_000)}
     for name, content in (usual | files).items():
         (folder / name).write_bytes(content)
     return folder
 
 
-def tuned(tag: str, shared: int = 20_000, own: int = 20_000) -> Path:
-    """Shares its first bytes with the others."""
-    return model(tag, weights=noise(1, shared) + noise(tag, own))
-
-
-def retrained(tag: str, score: float = 0.9, size: int = 20_000) -> Path:
+def retrained(tag: str, size: int = 20_000) -> Path:
     """Shares no weights with the others."""
-    return model(tag, score, weights=noise(tag, size))
+    return model(tag, weights=noise(tag, size))
 
 
 def current(boat: str) -> str | None:

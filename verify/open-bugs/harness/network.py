@@ -21,20 +21,9 @@ def own_network(station: str) -> int:
     return holder.pid
 
 
-def drop(coming: list[str], going: list[str]) -> None:
-    """Drops the packets that meet any of these nftables matches, and no others."""
-    rules = ["table inet fault", "delete table inet fault", "table inet fault {"]
-    for hook, matches in ("input", coming), ("output", going):
-        rules += [f"chain {hook} {{", f"type filter hook {hook} priority 0"]
-        rules += [*(f"{match} drop" for match in matches), "}"]
-    subprocess.run(["nft", "-f", "-"], input="\n".join([*rules, "}\n"]), text=True, check=True)
-
-
-def out_of_range(*names: str, still_hears: bool = False) -> None:
+def out_of_range(*names: str) -> None:
     """Puts these stations on loopback, and no others, out of everyone's range."""
-    ends = ["sport"] if still_hears else ["sport", "dport"]
-    drop([f"udp {end} {ports[name]}" for name in names for end in ends], [])
-
-
-def all_in_range() -> None:
-    out_of_range()
+    rules = ["table inet fault", "delete table inet fault", "table inet fault {"]
+    rules += ["chain input {", "type filter hook input priority 0"]
+    rules += [f"udp {end} {ports[name]} drop" for name in names for end in ("sport", "dport")]
+    subprocess.run(["nft", "-f", "-"], input="\n".join([*rules, "}", "}\n"]), text=True, check=True)

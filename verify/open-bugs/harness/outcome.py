@@ -22,7 +22,7 @@ def demand(is_met: object, got: str) -> None:
 
 
 def slow(test: Callable[[], None]) -> Callable[[], None]:
-    """Marks a test that takes over about six minutes, or gigabytes of memory."""
+    """Marks a test that takes minutes, or whose set-up a busy machine could spoil."""
     slow_tests.add(test)
     return test
 

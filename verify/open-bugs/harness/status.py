@@ -20,12 +20,6 @@ def status(at: str = "shore", *words: str) -> dict[str, Any]:
     return json.loads(done.stdout)
 
 
-def audit(at: str = "shore") -> str:
-    return subprocess.check_output(
-        [program_at(at), "status", "--audit"], cwd=TOP / at, text=True, timeout=100
-    )
-
-
 def running(boat: str) -> int | None:
     return status(boat).get("running")
 
@@ -37,26 +31,12 @@ def reported(at: str = "shore") -> dict[str, int | None]:
     }
 
 
-def all_have_reported() -> bool:
-    return all(boat["report"] for boat in status()["fleet"]["boats"])
-
-
 def all_have_scores() -> bool:
     return all(boat["report"] and boat["report"]["health"]["score"] for boat in status()["fleet"]["boats"])
 
 
-def versions(at: str = "shore") -> list[int]:
-    return [release["version"] for release in status(at)["releases"]]
-
-
 def is_rolled_back(version: int, at: str = "shore") -> bool:
     return any(it["version"] == version and it["rolled_back"] for it in status(at)["releases"])
-
-
-def notified(shore: str = "shore") -> list[str]:
-    """The kind of each notification from a shore whose config has `NOTIFY`."""
-    file = TOP / shore / "notified"
-    return file.read_text().split() if file.exists() else []
 
 
 def log(station: str) -> str:
