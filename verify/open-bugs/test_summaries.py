@@ -27,7 +27,7 @@ def test_a_rollback_heard_in_a_summary_does_not_spread():
     stage_for_all(2)
     assert until(lambda: running("auk") == running("tern") == 2, 120), "the boats did not take version 2"
     air.cut("shore", "auk")
-    # With so many newer records, the rollback of version 2 is not among those that shore repeats first.
+    # Shore repeats its rollbacks in turn. If that of version 2 comes with the summary, the bug does not show.
     for version in range(3, 9):
         publish(small(version), "--yes")
     for version in range(2, 8):
