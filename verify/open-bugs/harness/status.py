@@ -4,7 +4,7 @@ import json
 import subprocess
 from typing import Any
 
-from harness.setting import PROGRAM, TOP
+from harness.setting import TOP, program_at
 
 NOTIFY = "[notify]\ncommand = 'printenv DRIFTNET_KIND >> notified'\n"
 JSON_LOG = '[log]\nformat = "json"\n'
@@ -12,7 +12,7 @@ JSON_LOG = '[log]\nformat = "json"\n'
 
 def status(at: str = "shore", *words: str) -> dict[str, Any]:
     """Empty if the station does not answer."""
-    command = [PROGRAM, "status", "--json", *words]
+    command = [program_at(at), "status", "--json", *words]
     try:
         done = subprocess.run(command, cwd=TOP / at, capture_output=True, check=True, timeout=10)
     except subprocess.SubprocessError:
@@ -20,41 +20,23 @@ def status(at: str = "shore", *words: str) -> dict[str, Any]:
     return json.loads(done.stdout)
 
 
-def audit(at: str = "shore") -> str:
-    return subprocess.check_output([PROGRAM, "status", "--audit"], cwd=TOP / at, text=True, timeout=100)
-
-
 def running(boat: str) -> int | None:
     return status(boat).get("running")
 
 
-def reported() -> dict[str, int | None]:
+def reported(at: str = "shore") -> dict[str, int | None]:
     """The version that shore says each boat runs."""
     return {
-        it["name"]: it["report"] and it["report"]["state"]["running"] for it in status()["fleet"]["boats"]
+        it["name"]: it["report"] and it["report"]["state"]["running"] for it in status(at)["fleet"]["boats"]
     }
-
-
-def all_have_reported() -> bool:
-    return all(boat["report"] for boat in status()["fleet"]["boats"])
 
 
 def all_have_scores() -> bool:
     return all(boat["report"] and boat["report"]["health"]["score"] for boat in status()["fleet"]["boats"])
 
 
-def versions(at: str = "shore") -> list[int]:
-    return [release["version"] for release in status(at)["releases"]]
-
-
 def is_rolled_back(version: int, at: str = "shore") -> bool:
     return any(it["version"] == version and it["rolled_back"] for it in status(at)["releases"])
-
-
-def notified(shore: str = "shore") -> list[str]:
-    """The kind of each notification from a shore whose config has `NOTIFY`."""
-    file = TOP / shore / "notified"
-    return file.read_text().split() if file.exists() else []
 
 
 def log(station: str) -> str:
