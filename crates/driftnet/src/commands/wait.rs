@@ -76,7 +76,9 @@ pub fn wait(
         match shore.with_patience(if is_nearly_over { Patience::Brief } else { Patience::Full }).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                progress.live.suspend(|| behind.still(fleet))?;
+                if timeout.is_none() {
+                    progress.live.suspend(|| behind.still(fleet))?;
+                }
                 began = began.or_else(|| beginning(fleet, version));
                 match known_ending(&station, fleet, version)? {
                     Some(end @ (Outcome::Recalled, _)) => break end,

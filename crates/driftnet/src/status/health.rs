@@ -55,6 +55,7 @@ impl Health {
 /// The boats that the newest stage leaves out on purpose.
 fn left_out(trial: &TrialView, boats: &[Boat]) -> Option<String> {
     let (title, ids) = match trial.held_for_s {
+        Some(_) if trial.paused => ("Held back until the paused version is resumed".into(), &trial.held_back),
         Some(0) => ("Held back until the version is found healthy".into(), &trial.held_back),
         Some(left_s) => (format!("Held back for {} more", words::span(left_s.into())), &trial.held_back),
         None if trial.percent < 100.0 => ("Excluded until 100%".into(), &trial.excluded),
