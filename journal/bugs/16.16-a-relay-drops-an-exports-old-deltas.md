@@ -10,4 +10,4 @@ only at the importing boat.
 
 **No fix was attempted.**
 
-**Test.** None yet.
+**Test.** `a_relay_drops_the_old_deltas_of_an_imported_track`, in `verify/open-bugs`, is expected to fail.

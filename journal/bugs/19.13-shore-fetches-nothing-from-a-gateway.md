@@ -10,4 +10,4 @@ link.
 
 **No fix was attempted.** Shore could ask a gateway once no shore has the release.
 
-**Test.** None yet.
+**Test.** `a_restored_shore_fetches_no_release_from_a_gateway`, in `verify/open-bugs`, is expected to fail.

@@ -11,4 +11,4 @@ that list as proof when it comes back.
 **No fix was attempted.** A list could stop counting as proof, but a shore on 0.2.0 has no other way to prove itself.
 New certificates on the gateways end it.
 
-**Test.** None yet.
+**Test.** `an_old_gateway_lets_a_revoked_shore_take_reports`, in `verify/open-bugs`, is expected to fail.

@@ -9,4 +9,4 @@
 
 **No fix was attempted.** The export would have to say that it is shore's, or carry shore's list of releases.
 
-**Test.** None yet.
+**Test.** `a_number_that_a_rotation_voided_blocks_a_later_rotation`, in `verify/open-bugs`, is expected to fail.

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 383, 267 are fixed, 47 are partly fixed, 44 are open, and 25 are limits that no station can avoid, or that break no promise.
+Of the 428, 286 are fixed, 53 are partly fixed, 64 are open, and 25 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -33,6 +33,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | A damaged nameplate leaves a rolled-back detector running | fixed | [1.53](1.53-a-damaged-nameplate-leaves-a-detector-running.md) |
 | 1. What the detector has loaded | `guard` passes a rolled-back version while the daemon is still listening | fixed | [1.70](1.70-guard-passes-while-the-daemon-listens.md) |
 | 1. What the detector has loaded | A detector that dies during a `check` is said to run, and is not reloaded | fixed | [1.71](1.71-a-detector-that-dies-during-a-check.md), [327](../327-health-beside-a-check.md) |
+| 1. What the detector has loaded | A withdrawn config that failed takes the good commands with it | fixed | [1.80](1.80-a-withdrawn-config-takes-good-commands-with-it.md) |
+| 1. What the detector has loaded | `guard` refuses a sound model for a stray file | fixed | [1.81](1.81-guard-refuses-a-sound-model-for-a-stray-file.md) |
 | 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A lost data folder takes the released config and program with it | fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
 | 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
@@ -58,11 +60,14 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | A withdrawal breaks a confirmed hold | fixed | [2.50](2.50-a-withdrawal-breaks-a-hold.md) |
 | 2. Unknown taken for absent | Another boat's second place ends a hold | fixed | [2.51](2.51-another-boats-second-place-ends-a-hold.md) |
 | 2. Unknown taken for absent | A slow second place loses the crew's hold to an old data folder | fixed | [2.52](2.52-a-slow-second-place-loses-the-crews-hold.md) |
-| 2. Unknown taken for absent | A rotation undoes a rollback that a summary proved | fixed | [2.53](2.53-a-rotation-undoes-a-summarys-rollback.md) |
+| 2. Unknown taken for absent | A rotation undoes a rollback that a summary proved | partly fixed | [2.53](2.53-a-rotation-undoes-a-summarys-rollback.md) |
 | 2. Unknown taken for absent | A reboot moves a held boat to another version | fixed | [2.54](2.54-recover-moves-a-held-boat.md) |
 | 2. Unknown taken for absent | `guard` and `recover` pass a version if the second disk is not there | fixed | [2.55](2.55-a-second-disk-that-is-not-there.md) |
 | 2. Unknown taken for absent | A held boat stays on the factory model after its own is repaired | fixed | [2.70](2.70-a-held-boat-stays-on-the-factory-model.md), [326](../326-a-hold-names-a-version.md) |
 | 2. Unknown taken for absent | A multicast radio that returns under its old index stays deaf | fixed | [2.71](2.71-a-multicast-radio-returns-deaf.md) |
+| 2. Unknown taken for absent | A sister's data folder drops the kept config | fixed | [2.80](2.80-a-sisters-data-folder-drops-the-kept-config.md) |
+| 2. Unknown taken for absent | A displaced version breaks a later hold | fixed | [2.85](2.85-a-displaced-version-breaks-a-later-hold.md) |
+| 2. Unknown taken for absent | A restart moves a boat that is held on its fallback | partly fixed | [2.86](2.86-a-restart-moves-a-boat-that-is-held-on-its-fallback.md), [326](../326-a-hold-names-a-version.md) |
 | 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
 | 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
 | 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
@@ -83,7 +88,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | A program that crashes after its trial is tried for ever | fixed | [4.7](4.7-a-program-that-crashes-after-its-trial-is-tried-for-ever.md) |
 | 4. Upgrades | A boat beside shore looks back | fixed | [4.8](4.8-a-boat-beside-shore-looks-back.md) |
 | 4. Upgrades | A new track's first model runs with no stage | fixed | [4.45](4.45-a-new-tracks-first-model-has-no-stage.md) |
-| 4. Upgrades | A boat never steps back from a version that crashes it within a minute | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
+| 4. Upgrades | A boat never steps back from a version that crashes it within a minute | open | [4.46](4.46-no-step-back-from-crashes.md) |
 | 4. Upgrades | A confirmed `retry` that arrives during a failing try is lost | fixed | [4.30](4.30-a-retry-during-a-failing-try.md) |
 | 4. Upgrades | A rotation during a config's trial sends a false `no_model` | fixed | [4.47](4.47-a-rotation-in-a-trial-pages-no-model.md) |
 | 4. Upgrades | A config that knocks the detector out is tried for ever | fixed | [4.42](4.42-a-config-that-wedges-the-detector-is-tried-for-ever.md) |
@@ -93,6 +98,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | A config that drops the score passes its trial | fixed | [4.50](4.50-a-config-that-drops-the-score-passes.md) |
 | 4. Upgrades | A config whose command takes the boat down is never left | partly fixed | [4.51](4.51-a-configs-command-takes-the-boat-down.md) |
 | 4. Upgrades | Two rollbacks with no restart send a boat past its last good config | fixed | [4.52](4.52-two-rollbacks-with-no-restart.md) |
+| 4. Upgrades | A track's first model is blamed for a detector that is down | partly fixed | [4.80](4.80-a-first-model-is-blamed-for-a-detector-that-is-down.md) |
+| 4. Upgrades | One track's crashes cost another its sound version | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
+| 4. Upgrades | A newer version's crashes make boats step back from the sound one | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
+| 4. Upgrades | A lone boat never returns after three power cuts | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
 | 5. Healthy by default | Boats that boot into a release are always healthy | fixed | [5.1](5.1-a-boat-boots-into-a-release.md) |
 | 5. Healthy by default | Light haze passes canaries that have collapsed | fixed | [5.2](5.2-a-haze-excuses-a-collapse.md) |
 | 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed | [5.3](5.3-the-last-stage-passes-sick.md) |
@@ -108,7 +117,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | An error that ends in a percentage is a perfect score | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
 | 5. Healthy by default | A perfect score with a label recalls a good release | fixed | [5.11](5.11-an-error-is-a-perfect-score.md) |
 | 5. Healthy by default | A lone metric is also judged as the score | fixed | [5.12](5.12-a-lone-metric-is-also-the-score.md) |
-| 5. Healthy by default | Boats on 0.2.0 with no score show a false fault under a new shore | open |  |
+| 5. Healthy by default | Boats on 0.2.0 with no score show a false fault under a new shore | open | [5.32](5.32-an-old-boat-shows-a-false-fault.md) |
+| 5. Healthy by default | A score of 0 beside `errors=0` is hidden, and the release passes | fixed | [5.30](5.30-a-score-that-equals-a-metric-is-hidden.md) |
+| 5. Healthy by default | A lone metric that once exceeds 1 is judged as the score | fixed | [5.31](5.31-a-lone-metric-above-one.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
 | 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
@@ -128,8 +139,18 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | A stage passes without a pinned canary that is on hold | fixed | [6.25](6.25-a-held-pinned-canary-is-not-awaited.md) |
 | 6. Evidence and its release | A new metric takes its baseline on a sick release | fixed | [6.26](6.26-a-new-metric-has-a-sick-baseline.md) |
 | 6. Evidence and its release | A good release that begins to print a score never passes | fixed | [6.27](6.27-a-release-that-adds-a-score-never-passes.md) |
-| 6. Evidence and its release | A metric that is named late stops a good rollout | fixed | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
+| 6. Evidence and its release | A metric that is named late stops a good rollout | partly fixed | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
 | 6. Evidence and its release | A score that went with a new program or config recalls the model | fixed | [6.29](6.29-a-lost-score-recalls-the-model.md) |
+| 6. Evidence and its release | One power cut delays a switch | fixed | [6.40](6.40-one-power-cut-delays-a-switch.md) |
+| 6. Evidence and its release | An extra draw makes the demo late | open | [6.41](6.41-an-extra-draw-makes-the-demo-late.md) |
+| 6. Evidence and its release | A rollback of the version before excuses a collapse in the soak | partly fixed | [6.50](6.50-a-rollback-excuses-a-collapse.md) |
+| 6. Evidence and its release | A metric that is named late blames the weather on the canaries | fixed | [6.51](6.51-a-late-metric-blames-the-weather.md) |
+| 6. Evidence and its release | A score that went with a restart recalls the model two minutes later | fixed | [6.52](6.52-a-lost-score-is-taken-for-no-health.md) |
+| 6. Evidence and its release | A dip in the soak makes a later storm recall a good release | open | [6.53](6.53-a-dip-dates-a-later-storm.md) |
+| 6. Evidence and its release | A squall over the pinned canaries of a complete rollout recalls it | open | [6.54](6.54-a-squall-over-pinned-canaries.md) |
+| 6. Evidence and its release | `stage` at the same share forgets the pinned canary | open | [6.55](6.55-a-stage-forgets-the-pin.md) |
+| 6. Evidence and its release | A confirmed `--exclude` is lost by the next `rollout` | open | [6.56](6.56-an-exclusion-is-lost.md) |
+| 6. Evidence and its release | A rule that is named in the last stage goes when the rollout completes | open | [6.57](6.57-a-rule-of-the-last-stage-is-dropped.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | partly fixed | [7.1](7.1-a-late-fall-only-alerts.md), [306](../306-falls-beside-steady-neighbours.md) |
 | 7. Thin evidence | A sickness of a few boats only alerts | partly fixed | [7.2](7.2-a-sick-island-only-alerts.md) |
 | 7. Thin evidence | Small fleets miss many sick releases | open | [308](../308-small-fleets-and-what-stays-open.md) |
@@ -145,6 +166,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 7. Thin evidence | Captured boats recall a good release | open |  |
 | 7. Thin evidence | Captured or absent canaries hold up a good release | partly fixed | [7.6](7.6-verdicts-slower-than-before.md) |
 | 7. Thin evidence | Slow reports lengthen a short soak | open |  |
+| 7. Thin evidence | A storm that begins as a stage switches recalls a good release | partly fixed | [7.10](7.10-a-storm-at-the-switch-recalls.md), [332](../332-mates-are-measured-from-one-baseline.md) |
+| 7. Thin evidence | A rollback of an older version in a storm recalls the next | open | [334](../334-what-the-stories-with-a-past-find.md) |
 | 8. Stages as shares | A pause in the last stage is forgotten | fixed | [8.2](8.2-a-pause-in-the-last-stage.md) |
 | 8. Stages as shares | A repeated pipeline undoes a pause | fixed | [8.3](8.3-a-repeated-pipeline-undoes-a-pause.md) |
 | 8. Stages as shares | A staged boat is said to be excluded | fixed | [8.4](8.4-a-staged-boat-is-called-excluded.md) |
@@ -154,6 +177,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 8. Stages as shares | Enrolling boats stops a rollout in doubt | fixed | [8.7](8.7-enrolling-stops-a-rollout.md) |
 | 8. Stages as shares | A stuck last stage cannot be promoted | fixed | [8.1](8.1-a-stuck-last-stage.md) |
 | 8. Stages as shares | A rollout is called complete without naming who is held back | fixed | [8.8](8.8-complete-hides-the-holdback.md) |
+| 8. Stages as shares | A pause with no rollout is hidden | fixed | [8.30](8.30-a-pause-with-no-rollout-is-hidden.md) |
+| 8. Stages as shares | A follower on 0.2.0 ends a pause | open | [8.31](8.31-an-old-follower-ends-a-pause.md) |
 | 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A withdrawal at a follower is never entered | fixed | [9.2](9.2-a-withdrawal-is-never-entered.md) |
@@ -201,16 +226,23 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | An export at a cut-off shore withdraws a release | fixed | [12.4](12.4-an-old-export-withdraws-a-release.md) |
 | 12. Stale state | A stale first boat lets a rotation withdraw a release | fixed | [12.5](12.5-a-stale-boat-ends-a-restore.md) |
 | 12. Stale state | An old copy of the fleet's folder can split the fleet | open |  |
-| 12. Stale state | A rotation voids what was confirmed after its export | open |  |
+| 12. Stale state | A rotation voids what was confirmed after its export | partly fixed | [12.20](12.20-withdraw-takes-more-than-was-named.md) |
 | 12. Stale state | A refilled etcd forgets a pause | fixed | [12.6](12.6-a-refilled-etcd-forgets-a-pause.md) |
 | 12. Stale state | A forced etcd cluster forgets a pause | fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
-| 12. Stale state | A shore that starts before its disks are mounted can hide an order | open |  |
+| 12. Stale state | A shore that starts before its disks are mounted can hide an order | open | [Z32](Z32-both-places-empty.md) |
 | 12. Stale state | An etcd member on an old disk forgets what it agreed to | partly fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
 | 12. Stale state | A wait at a shore just cut off says done | fixed | [12.8](12.8-a-wait-says-done-at-a-cut-off-shore.md) |
 | 12. Stale state | A wait misses a rollback while etcd is down | fixed | [12.9](12.9-a-wait-misses-a-rollback.md) |
 | 12. Stale state | A cut-off shore calls a rolled-back model published | fixed | [12.10](12.10-a-rolled-back-model-is-called-published.md) |
 | 12. Stale state | A repeated publish skips the second copy | fixed | [12.11](12.11-a-repeated-publish-skips-the-copy.md) |
 | 12. Stale state | `backup` at a cut-off shore silently lacks confirmed releases | fixed | [12.12](12.12-a-backup-at-a-cut-off-shore.md) |
+| 12. Stale state | A boat refuses a cut-off shore's export, and the rollback in it | fixed | [12.21](12.21-a-cut-off-shores-export-is-refused.md) |
+| 12. Stale state | A cut-off shore refuses another's export, and the rollback in it | fixed | [12.21](12.21-a-cut-off-shores-export-is-refused.md) |
+| 12. Stale state | Empty replacements end a log's doubt | open | [12.30](12.30-empty-replacements-end-a-doubt.md) |
+| 12. Stale state | A shore that has been off since the backup ends a restore | open | [12.31](12.31-a-stale-shore-ends-a-restore.md) |
+| 12. Stale state | Waiting jobs hold up a rollback by the API | open | [12.32](12.32-waits-hold-up-a-rollback.md) |
+| 12. Stale state | A wait gives up while etcd is refilled | fixed | [12.33](12.33-a-wait-gives-up-in-a-doubt.md) |
+| 12. Stale state | An etcd that is forced from a killed member stops the shores | open | [16.27](16.27-an-etcd-that-is-forced-after-a-kill.md) |
 | 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
 | 13. A troubled shore | A thief's shore makes the true one stop judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
@@ -282,6 +314,12 @@ The files here whose names begin with a letter are about bugs from before that r
 | 16. Backups and bundles | `backup` does not verify the backhaul's keys | fixed | [16.5](16.5-a-backup-passes-a-damaged-backhaul-key.md) |
 | 16. Backups and bundles | A backup silently lacks a file of the audit log, the model that most boats run, or a certificate | fixed | [16.12](16.12-a-backup-silently-lacks-three-things.md) |
 | 16. Backups and bundles | A backup by the API fails if the data folder is a mount point | fixed | [16.13](16.13-a-backup-fails-on-lost-and-found.md) |
+| 16. Backups and bundles | A read error in the second place stops the backup of a sound data folder | fixed | [16.14](16.14-a-bad-second-place-stops-a-backup.md) |
+| 16. Backups and bundles | `backup` warns of models that no boat needs | fixed | [16.15](16.15-a-backup-warns-of-models-that-no-boat-needs.md) |
+| 16. Backups and bundles | An export that is imported on a relay loses a track's old deltas | open | [16.16](16.16-a-relay-drops-an-exports-old-deltas.md) |
+| 16. Backups and bundles | An order that exits with 6 gives none of its warnings | partly fixed | [16.24](16.24-exit-6-drops-an-orders-warnings.md) |
+| 16. Backups and bundles | A full second place denies a rollback that it has saved | fixed | [16.25](16.25-a-full-second-place-denies-what-it-saved.md) |
+| 16. Backups and bundles | One track's old spare deltas shut out another track's release | fixed | [16.26](16.26-old-spares-shut-out-another-track.md) |
 | 17. Security | A view token crashes shore with a duration | fixed | [17.1](17.1-a-view-token-crashes-shore.md) |
 | 17. Security | An API backup has the keys that lie in data | fixed | [17.2](17.2-an-api-backup-holds-keys.md) |
 | 17. Security | `publish` signs a private key in an archive or behind a link | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
@@ -326,21 +364,25 @@ The files here whose names begin with a letter are about bugs from before that r
 | 19. The backhaul | A restart throws away a half-fetched model | fixed | [19.7](19.7-a-restart-throws-away-a-half-fetched-model.md) |
 | 19. The backhaul | A shore that hears only a gateway signs no stage | fixed | [19.8](19.8-a-shore-with-only-a-gateway-signs-no-stage.md) |
 | 19. The backhaul | `publish` refuses a large delta on links | fixed | [19.9](19.9-publish-refuses-a-large-delta.md) |
+| 19. The backhaul | A restored shore that hears only a gateway does not get later releases | open | [19.13](19.13-shore-fetches-nothing-from-a-gateway.md) |
+| 19. The backhaul | A rollback that only a gateway took is called unheard | open | [16.28](16.28-a-rollback-that-a-gateway-took-is-called-unheard.md) |
 | 20. Stalls and the cap | Some random fleets settle late | open | [20.1](20.1-late-fleets-traced.md) |
 | 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | open |  |
 | 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | open |  |
 | 20. Stalls and the cap | Long delays of frames stall a channel | open | [20.4](20.4-a-far-slower-channel-collapses.md) |
 | 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | open |  |
-| 20. Stalls and the cap | Many canaries' reports break the cap | fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | Many canaries' reports break the cap | open | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
 | 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | open |  |
-| 20. Stalls and the cap | A few random fleets break the cap | partly fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
-| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | partly fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | A few random fleets break the cap | open | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | open | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
 | 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | partly fixed | [20.30](20.30-race-called-a-miss-met.md) |
 | 20. Stalls and the cap | A daemon was once killed by an unknown sender | partly fixed | [20.31](20.31-the-supervisor-killed-by-number.md) |
 | 20. Stalls and the cap | Three failures under load have no explanation | open |  |
 | 20. Stalls and the cap | The outside check fails some random runs, and no real radio has been tried | open |  |
 | 20. Stalls and the cap | A small release falls behind a large one | partly fixed | [20.20](20.20-a-small-release-falls-behind-a-large-one.md) |
 | 20. Stalls and the cap | Caps that differ cripple a delivery | partly fixed | [20.32](20.32-caps-that-differ.md) |
+| 20. Stalls and the cap | A lost list holds up a stage | fixed | [20.40](20.40-a-lost-list-holds-up-a-stage.md) |
+| 20. Stalls and the cap | The forecast takes a late start for a slow pace | fixed | [20.41](20.41-a-late-start-is-taken-for-a-slow-pace.md) |
 | 21. Rotations | An upload that crosses a rotation is called published, and does not exist | fixed | [21.10](21.10-an-upload-crosses-a-rotation.md) |
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
@@ -366,6 +408,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | A discarded draft hides rolled-back bytes with its number | fixed | [21.37](21.37-a-draft-hides-rolled-back-bytes.md) |
 | 21. Rotations | `rotate root release` replaces a track's outside key whose file was moved | open | [21.38](21.38-a-tracks-outside-key-becomes-a-file.md) |
 | 21. Rotations | A skipped number makes `rotate` refuse a complete export | fixed | [21.40](21.40-a-skipped-number-blocks-a-rotation.md) |
+| 21. Rotations | A crew's rollback of a withdrawn version is forgotten if it comes home in an export | fixed | [21.50](21.50-a-rollback-in-an-export-is-forgotten.md) |
+| 21. Rotations | A gateway on 0.2.0 lets a revoked shore prove itself to the others | open | [21.51](21.51-a-revoked-shore-borrows-a-list.md) |
+| 21. Rotations | A number that was withdrawn after the export makes a later `rotate` refuse | open | [21.52](21.52-a-skipped-number-still-blocks-a-rotation.md) |
 | 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | fixed | [22.1](22.1-a-slow-upload-is-cleared-away.md) |
 | 22. The API under strain | One token's pollers shut out another token's rollback from the same address | fixed | [22.2](22.2-pollers-shut-out-a-rollback.md) |
 | 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |
