@@ -2,7 +2,7 @@
 
 **Found by** an independent check of restored shores.
 
-**How it showed.** Two shores were restored onto an empty etcd, beside a third that had been off since the backup. With
+**How it showed.** Two shores were made anew on an empty etcd, beside a third that had been off since the backup. With
 no boat in range, `publish` signed a second version 2.
 
 **Cause.** From reading the code, `recovery/restore.rs` takes any shore that was not restored for one that has all its

@@ -6,4 +6,4 @@
 
 **Cause.** The shore that takes an order writes its entry. On 0.2.0 that entry lacks the mark which [keeps a pause](../310-a-pause-belongs-to-a-version.md), so every shore replays it as ending the pause.
 
-**Open.** No fix was attempted, and there is no test. Reading every beginning as keeping the pause would make a log of 0.2.0 replay to another state than it had.
+**Open.** No fix was attempted. `a_repeated_rollout_at_an_old_follower_ends_a_pause`, in `verify/open-bugs`, is expected to fail. Reading every beginning as keeping the pause would make a log of 0.2.0 replay to another state than it had.

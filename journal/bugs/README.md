@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 428, 286 are fixed, 53 are partly fixed, 64 are open, and 25 are limits that no station can avoid, or that break no promise.
+Of the 429, 286 are fixed, 54 are partly fixed, 64 are open, and 25 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -208,6 +208,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 10. The order of the log | During an upgrade, an old revocation ends a new token | fixed | [10.42](10.42-an-old-revocation-takes-a-new-token.md) |
 | 10. The order of the log | A fleet forgets which shores have joined | fixed | [10.41](10.41-a-fleet-forgets-who-has-joined.md) |
 | 10. The order of the log | A returning shore repeats an old revocation, which ends a newer token | fixed | [10.20](10.20-a-returning-shore-repeats-a-revocation.md) |
+| 10. The order of the log | A lone shore takes a revoked token before it has read its second place | partly fixed | [10.21](10.21-a-token-before-the-second-place.md) |
 | 11. Checked early, signed late | A promotion is signed after a confirmed pause | fixed | [11.1](11.1-an-order-is-signed-after-a-pause.md) |
 | 11. Checked early, signed late | A revoked token's waiting order is signed | fixed | [11.2](11.2-a-revoked-tokens-order-is-signed.md) |
 | 11. Checked early, signed late | A rollback is resent to the shore that hangs | fixed | [11.3](11.3-a-rollback-is-resent-to-the-shore-that-hangs.md) |

@@ -61,6 +61,8 @@ impl Station {
     fn downloading() -> Contents {
         let (release, record) = MOVING.clone();
         Contents {
+            is_the_daemons_own: false,
+            stop_owed_for: Default::default(),
             factory: FLEET.factory.release.clone(),
             tracks: Vec::new(),
             has_run: true,
