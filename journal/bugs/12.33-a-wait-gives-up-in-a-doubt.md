@@ -8,7 +8,10 @@
 **Cause.** The fix of 12.6 added a kind of doubt, and a wait gave up after 30 seconds of any doubt, whatever its
 timeout.
 
-**Fix.** A wait that has a timeout lasts until then. One with none still gives up, since a doubt can last until someone
-acts.
+**Fix.** While shore awaits the other shores, a wait that has a timeout lasts until then. One with none still gives up,
+since a shore may be lost for good.
 
-**Test.** `a_wait_at_a_shore_that_may_be_behind_lasts_until_its_timeout`.
+**Tried.** The first fix waited out every kind of doubt. An older test rightly failed, since a wait at a restored shore
+must say within 30 seconds that it has met no boat.
+
+**Test.** `a_forced_cluster_is_in_doubt_until_every_shore_is_back`.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
-use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView, Patience};
+use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView, Patience, Unproven};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -76,7 +76,9 @@ pub fn wait(
         match shore.with_patience(if is_nearly_over { Patience::Brief } else { Patience::Full }).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                if timeout.is_none() {
+                // The other shores end this doubt as they start, while the rollout goes on.
+                let awaits_shores = matches!(doubt_of(fleet), Some(Unproven::Unmerged { .. }));
+                if timeout.is_none() || !awaits_shores {
                     progress.live.suspend(|| behind.still(fleet))?;
                 }
                 began = began.or_else(|| beginning(fleet, version));

@@ -157,6 +157,8 @@ fn a_forced_cluster_is_in_doubt_until_every_shore_is_back() {
     coast.harbour.start("shore");
     coast.harbour.wait_until("shore has read the log", || doubt(&coast.harbour) != "cut_off");
     assert_eq!(doubt(&coast.harbour), "unmerged");
+    let waited = coast.harbour.run(&format!("rollout 2 wait --timeout 45s {SHORE}"));
+    assert_eq!(waited.status.code(), Some(4), "{waited:?}");
     coast.harbour.start("shore-west");
     coast.harbour.wait_until("the doubt has ended", || doubt(&coast.harbour).is_null());
 }

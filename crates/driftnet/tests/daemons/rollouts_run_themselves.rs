@@ -171,20 +171,6 @@ fn status_says_that_a_pause_keeps_a_boat_held_back() {
 }
 
 #[test]
-fn a_wait_at_a_shore_that_may_be_behind_lasts_until_its_timeout() {
-    let mut harbour = Harbour::with_boats_away(&["auk"]);
-    harbour.publish(2);
-    harbour.at_shore("rollout 2 --stages 100 --soak 1h");
-    harbour.at_shore("backup copy");
-    harbour.stop("shore", Signal::TERM);
-    std::fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
-    harbour.ok("restore copy --out shore");
-    harbour.start("shore");
-    let waited = harbour.run("rollout 2 wait --timeout 45s --config shore/driftnet.toml");
-    assert_eq!(waited.status.code(), Some(4), "{waited:?}");
-}
-
-#[test]
 fn waiting_ends_before_the_holdback_does_and_status_names_the_boat() {
     let mut harbour = larger_fleet();
     let said =
