@@ -14,3 +14,5 @@ Of the 64 expected failures that were deleted from `verify/open-bugs`, 53 have a
 
 One more test was loosened afterwards: [the demo's](bugs/6.41-an-extra-draw-makes-the-demo-late.md), whose old demand is an expected failure.
 Seed 50 of the swarm failed once, because a release that sickened two boats of six was recalled a second before the story's end. Later changes moved its dice, and that release is now never recalled, which is [the open bug of small fleets](308-small-fleets-and-what-stays-open.md).
+
+No second reader has checked the changes to tests after fd0f7b76.
