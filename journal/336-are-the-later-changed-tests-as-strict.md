@@ -15,4 +15,6 @@ Of the 64 expected failures that were deleted from `verify/open-bugs`, 53 have a
 One more test was loosened afterwards: [the demo's](bugs/6.41-an-extra-draw-makes-the-demo-late.md), whose old demand is an expected failure.
 Seed 50 of the swarm failed once, because a release that sickened two boats of six was recalled a second before the story's end. Later changes moved its dice, and that release is now never recalled, which is [the open bug of small fleets](308-small-fleets-and-what-stays-open.md).
 
-No second reader has checked the changes to tests after fd0f7b76.
+A second independent check read the changes up to ea77979e, and found two eased. Neither has been restored yet.
+One is the demo's test, whose expected failure accepts any late seed among 150. The other is the deleted test of 80 rollbacks beside 200 pollers, whose successor has one rollback and no load.
+It also asked for the tests that went with the undoing of 4.46 and should still pass: power cuts, no licence, and a hold.
