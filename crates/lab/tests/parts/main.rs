@@ -31,6 +31,7 @@ mod shore_is_not_misled;
 mod shore_lists_boats_of_any_number;
 mod shore_never_waits_for_its_signer;
 mod shore_proves_that_it_is_current;
+mod shore_records_a_summarys_rollback;
 mod shore_says_when_bytes_are_lost;
 mod shore_signs_only_what_it_should;
 mod shore_stays_bounded;

@@ -48,6 +48,8 @@ pub struct Ledger {
     /// The summaries that were this boat's only proof of some rollback.
     summaries: Vec<Verified<Summary>>,
     latest_summary: Option<Verified<Summary>>,
+    /// At shore, the last summary that forbade a live release.
+    unrecorded_summary: Option<Verified<Summary>>,
 }
 
 impl Ledger {
@@ -66,6 +68,7 @@ impl Ledger {
             rollbacks: BTreeMap::new(),
             summaries: Vec::new(),
             latest_summary: None,
+            unrecorded_summary: None,
         }
     }
 

@@ -206,7 +206,7 @@ fn or_from_one_whose_other_tracks_have_rollbacks_too() {
 }
 
 #[test]
-fn a_summary_counts_only_from_the_rollout_key_for_its_own_track_and_spreads_only_with_its_rollbacks() {
+fn a_summary_counts_and_spreads_only_from_the_rollout_key_and_for_its_own_track() {
     let of = |track| Summary::new(track, (Epoch::FIRST, 1), [Version(2)].into_iter());
     let (mut boat, second) = running();
     let sorter = "sorter".parse().unwrap();
@@ -220,10 +220,22 @@ fn a_summary_counts_only_from_the_rollout_key_for_its_own_track_and_spreads_only
             Body::Messages(vec![Message::Summary(of(track).sign(key, &FLEET.trust).unwrap())]),
         );
         boat.pass(3);
-        assert_eq!((boat.runs(&second), boat.node.ledger().summary()), (!reverts, None));
+        assert_eq!((boat.runs(&second), boat.node.ledger().summary().is_some()), (!reverts, reverts));
     }
     let signed = of(sorter).sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
     assert_eq!(Summary::verify(&signed, &FLEET.trust).unwrap().track(), sorter);
+}
+
+#[test]
+fn a_boat_that_has_only_a_summary_passes_it_on_even_after_a_restart() {
+    for restarts in [false, true] {
+        let (mut boat, _) = running();
+        let summary = Summary::new(TrackName::DEFAULT, (Epoch::FIRST, 1), [Version(2)].into_iter());
+        let signed = summary.sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
+        boat.receive(BoatId(3), Body::Messages(vec![Message::Summary(signed)]));
+        boat.pass(30);
+        assert_each_is_enough(hellos(if restarts { boat.restart() } else { boat }, 1, 6, |_| {}));
+    }
 }
 
 #[test]

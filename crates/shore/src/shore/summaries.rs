@@ -1,4 +1,5 @@
 //! Signs each track's [summary](driftnet_release::Summary), by which one hello proves all of its rollbacks.
+//! Also signs the record of a rollback that has come only in a summary.
 
 use std::time::Duration;
 
@@ -6,19 +7,28 @@ use driftnet_base::seconds;
 
 use super::Shore;
 
-/// A summary waits this long, so that it keeps no rollback from the signer or the air.
+/// A summary waits this long, so that it keeps no rollback from the signer or the air. So does a missing record, which
+/// may be on its way.
 const DELAY: Duration = seconds(10);
 
 impl Shore {
     pub(super) fn review_summaries(&mut self) {
         let ledgers = self.node.ledgers();
-        let due = ledgers.iter().find_map(|ledger| ledger.summary_due()).filter(|_| ledgers.need_summaries());
-        self.summary_due_since = due.as_ref().map(|_| self.summary_due_since.unwrap_or(self.now));
+        let rollback = ledgers.iter().find_map(|ledger| ledger.rollback_due());
+        let summary =
+            ledgers.iter().find_map(|ledger| ledger.summary_due()).filter(|_| ledgers.need_summaries());
+        let is_due = rollback.is_some() || summary.is_some();
+        self.summary_due_since = is_due.then(|| self.summary_due_since.unwrap_or(self.now));
         // The signer's own check tries it again, and reports it.
         let signer_fails = self.outside_key.as_ref().is_some_and(|key| key.failed_last_time());
-        if let Some((summary, since)) = due.zip(self.summary_due_since)
-            && self.now - since >= DELAY
-            && !signer_fails
+        if signer_fails || self.summary_due_since.is_none_or(|since| self.now - since < DELAY) {
+            return;
+        }
+        if let Some(rollback) = rollback {
+            if let Ok(record) = self.sign(|key, trust| rollback.sign(key, trust)) {
+                self.node.record_summarys_rollback(record);
+            }
+        } else if let Some(summary) = summary
             && let Ok(signed) = self.sign(|key, trust| summary.sign(key, trust))
         {
             self.node.hear_summary(&signed);
