@@ -7,6 +7,8 @@
 //! - Another user's process cannot be killed. If a load has left one, `stop` runs before the next load, in place of the
 //!   kill. If its command was cut short, it may yet undo a later command, which is then done again.
 //! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
+//! - The launcher cannot take away an inherited `activate` that keeps taking the boat down. So that gives way to the
+//!   config's own, or else is put off for long enough that the boat can take another config.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,6 +47,7 @@ pub struct HookRunner {
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
     running: Option<Running>,
+    began: Instant,
 }
 
 struct Running {
@@ -63,6 +66,8 @@ struct HookTask {
     sockets: Vec<(UnixStream, UnixStream)>,
     /// The `stop` that goes with a load.
     stop: Option<CommandLine>,
+    /// The `stop` is that of commands which this load replaces, and whose detector it may not reach.
+    stops_first: bool,
     /// A change to the record of the detectors, which should be on a disk before the command runs.
     saving: Option<Saving>,
 }
@@ -78,7 +83,19 @@ impl HookTask {
         let runs = if call.hook == Hook::Check { 2 } else { 1 };
         let sockets = (0..runs).map(|_| UnixStream::pair()).collect::<io::Result<Vec<_>>>()?;
         let handles = sockets.iter().map(|(near, _)| near.try_clone()).collect::<io::Result<_>>()?;
-        Ok((Self { call, serial, line: line.clone(), limit, sockets, stop: None, saving: None }, handles))
+        Ok((
+            Self {
+                call,
+                serial,
+                line: line.clone(),
+                limit,
+                sockets,
+                stop: None,
+                stops_first: false,
+                saving: None,
+            },
+            handles,
+        ))
     }
 }
 
@@ -95,17 +112,17 @@ impl HookRunner {
         let runner = HookThread { names: record.names_with(boat), ..HookThread::new(config, boat) };
         spawn_thread("detector", move || runner.serve(queue, &post))?;
         let (track, commands, record) = (config.track, config.detector.clone(), record.clone());
-        Ok(Self { track, commands, record, tasks, serial: 0, running: None })
+        Ok(Self { track, commands, record, tasks, serial: 0, running: None, began: Instant::now() })
     }
 
     pub fn commands(&self) -> &config::Detector {
         &self.commands
     }
 
-    /// Takes the recorded commands if it has none. Returns whether it did.
+    /// Takes up the commands in force, unless one is running. Returns whether they have changed.
     pub fn recall_commands(&mut self) -> bool {
-        let recorded = self.commands.activate.is_none().then(|| self.record.commands(self.track)).flatten();
-        recorded.map(|recorded| self.commands.take_control_from(recorded)).is_some()
+        let due = self.record.in_force(self.track, &self.commands).filter(|_| self.running.is_none());
+        due.map(|due| self.commands.take_control_from(due)).is_some()
     }
 
     /// Records that these commands have loaded the detector.
@@ -120,6 +137,12 @@ impl HookRunner {
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
     pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
+        let fatal = self.record.fatal_commands(self.track).filter(|_| call.hook.loads());
+        let replaced = fatal.filter(|it| it.activate != self.commands.activate);
+        if call.hook.loads() && self.began.elapsed() < self.record.load_delay(self.track) {
+            complain(&call, "it is put off, since the boat keeps going down while it runs");
+            return Some(Answer::DidNotRun);
+        }
         let saving =
             call.hook.loads().then(|| self.record.note(self.track, self.controls(), false)).flatten();
         let Some((line, limit)) = self.commands.command(call.hook) else {
@@ -129,7 +152,8 @@ impl HookRunner {
             Ok((task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
                 self.serial = task.serial;
-                let task = HookTask { stop: self.commands.stop.clone(), saving, ..task };
+                let stop = replaced.as_ref().unwrap_or(&self.commands).stop.clone();
+                let task = HookTask { stop, stops_first: replaced.is_some(), saving, ..task };
                 self.running = Some(Running { sockets, ended });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
@@ -342,6 +366,7 @@ impl HookThread {
         if changes_model(call.hook) {
             self.end_last_load();
         }
+        self.owes_a_stop |= task.stops_first;
         if let Some(stop) = task.stop.as_ref().filter(|_| call.hook.loads() && self.owes_a_stop) {
             // A `stop` may fail only because it found nothing to stop, so the load has the last word.
             self.run_unasked(blind_stop(self.track), stop, STOP_LIMIT);

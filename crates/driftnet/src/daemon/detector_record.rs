@@ -11,8 +11,10 @@ use std::{
     path::Path,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread,
+    time::Duration,
 };
 
+use driftnet_node::backoff;
 use driftnet_release::{TrackName, Trust};
 use driftnet_store::{Memo, MemoWriter, Reading, Saving};
 use rustix::process::geteuid;
@@ -23,6 +25,8 @@ use crate::config::{Config, Detector};
 
 const FILE: &str = "detectors.json";
 const MOST_EARLIER: usize = 8;
+/// An inherited `activate` during which this many runs in a row have ended is taken to be what ends them.
+const MOST_UNENDED: u32 = 3;
 
 /// A detector's commands, and the config that wrote them out.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -34,11 +38,8 @@ struct Given {
     source: Vec<u8>,
 }
 
-impl Given {
-    fn controls_as(&self, other: &Detector) -> bool {
-        let Detector { activate, activate_folder, stop, .. } = &self.detector;
-        (activate, activate_folder, stop) == (&other.activate, &other.activate_folder, &other.stop)
-    }
+fn control_alike(one: &Detector, other: &Detector) -> bool {
+    (&one.activate, &one.activate_folder, &one.stop) == (&other.activate, &other.activate_folder, &other.stop)
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +52,9 @@ struct Entries {
     /// What `commands` has held before, oldest first, to return to if its source is withdrawn.
     #[serde(default)]
     earlier: BTreeMap<TrackName, Vec<Given>>,
+    /// How many runs in a row have begun their first load with inherited commands, and not outlived it.
+    #[serde(default)]
+    unended: BTreeMap<TrackName, u32>,
     /// Every name that the boat has had as it ran commands. Their processes bear it, and a nameplate can be damaged.
     #[serde(default)]
     names: BTreeSet<String>,
@@ -72,15 +76,41 @@ struct State {
     writer: Option<MemoWriter>,
     /// What this run's config writes out.
     written: BTreeMap<TrackName, Given>,
+    /// The config's tables as they are written, whatever their source.
+    own: BTreeMap<TrackName, Detector>,
+    /// The config lacks a release that the boat has kept, so its way to load and stop a detector may be out of date.
+    is_partial: bool,
     trust: Option<Trust>,
 }
 
 impl State {
+    fn proven(&self, track: TrackName) -> Option<&Given> {
+        self.entries.commands.get(&track)?.as_ref()
+    }
+
+    fn latest(&self, track: TrackName) -> Option<&Given> {
+        self.entries.unproven.get(&track).or(self.proven(track))
+    }
+
+    fn fatal_loads(&self, track: TrackName) -> Option<u32> {
+        self.entries.unended.get(&track)?.checked_sub(MOST_UNENDED)
+    }
+
+    /// The recorded commands that control the track in place of the config's own.
+    fn inherited(&self, track: TrackName) -> Option<&Given> {
+        let has_its_own = self.own.get(&track).is_some_and(|it| it.activate.is_some());
+        match (has_its_own, self.is_partial) {
+            (true, false) => None,
+            (true, true) if self.fatal_loads(track).is_some() => None,
+            (_, true) => self.latest(track),
+            (false, false) => self.proven(track),
+        }
+    }
+
     /// Commands that this run's config does not write out were inherited, and keep their source.
     fn with_source(&self, track: TrackName, detector: Detector) -> Given {
-        let proven = self.entries.commands.get(&track).and_then(Option::as_ref);
-        let known = [self.written.get(&track), proven, self.entries.unproven.get(&track)];
-        let same = known.into_iter().flatten().find(|it| it.controls_as(&detector));
+        let known = [self.written.get(&track), self.proven(track), self.entries.unproven.get(&track)];
+        let same = known.into_iter().flatten().find(|it| control_alike(&it.detector, &detector));
         Given { source: same.map(|it| it.source.clone()).unwrap_or_default(), detector }
     }
 
@@ -133,13 +163,25 @@ impl DetectorRecord {
 
     /// The commands with which the track's detector was last loaded.
     pub fn commands(&self, track: TrackName) -> Option<Detector> {
-        self.state().entries.commands.get(&track)?.as_ref().map(|it| it.detector.clone())
+        self.state().proven(track).map(|it| it.detector.clone())
     }
 
     /// The commands that were last run to load it, whether or not they worked.
     pub fn latest_commands(&self, track: TrackName) -> Option<Detector> {
-        let unproven = self.state().entries.unproven.get(&track).map(|it| it.detector.clone());
-        unproven.or_else(|| self.commands(track))
+        self.state().latest(track).map(|it| it.detector.clone())
+    }
+
+    /// Those commands, if their `activate` is taken to end the daemon.
+    pub fn fatal_commands(&self, track: TrackName) -> Option<Detector> {
+        let state = self.state();
+        state.fatal_loads(track).and(state.latest(track)).map(|it| it.detector.clone())
+    }
+
+    /// How long after the start the track's `activate` is put off, because it is such a one and the config has no other.
+    pub fn load_delay(&self, track: TrackName) -> Duration {
+        let state = self.state();
+        let tries = state.inherited(track).and(state.fatal_loads(track));
+        tries.map_or(Duration::ZERO, |it| backoff(timers::FATAL_LOAD_DELAY, it, timers::MAX_FATAL_LOAD_DELAY))
     }
 
     /// Call before a load, and again with the commands that control the detector once it `has_ended`. Returns the save
@@ -152,6 +194,11 @@ impl DetectorRecord {
     ) -> Option<Saving> {
         let state = &mut *self.state();
         let before = state.entries.clone();
+        if has_ended || state.noted.contains(&track) {
+            state.entries.unended.remove(&track);
+        } else if state.inherited(track).is_some() {
+            *state.entries.unended.entry(track).or_default() += 1;
+        }
         let given = commands.map(|it| state.with_source(track, it));
         let proven = state.entries.commands.entry(track).or_default();
         state.entries.unproven.remove(&track);
@@ -186,6 +233,15 @@ impl DetectorRecord {
         state.drop_withdrawn();
     }
 
+    /// Call whenever the node may have heard of a rotation.
+    pub fn follow(&self, trust: &Trust) {
+        let state = &mut *self.state();
+        if let Some(known) = state.trust.as_mut().filter(|known| known.epoch() != trust.epoch()) {
+            *known = trust.clone();
+            state.drop_withdrawn();
+        }
+    }
+
     /// Adds this name, and returns all that the boat has had.
     pub fn names_with(&self, name: &str) -> BTreeSet<String> {
         let names = &mut self.state().entries.names;
@@ -193,23 +249,28 @@ impl DetectorRecord {
         names.clone()
     }
 
-    /// The config, with the recorded commands for each detector that it has none for. A config that `is_partial` lacks a
-    /// release that the boat has kept, so its way to load and stop a recorded detector may be out of date.
+    /// Takes the config that this run has, and returns it with the [commands in force](Self::in_force).
     pub fn complete(&self, config: &Config, is_partial: bool) -> Config {
         let mut config = config.clone();
-        for track in self.tracks() {
-            let recorded = if is_partial { self.latest_commands(track) } else { self.commands(track) };
-            let Some(recorded) = recorded else { continue };
-            let written = config.tracks.entry(track).or_default();
-            if is_partial {
-                written.take_control_from(recorded);
-            } else if written.activate.is_none() {
+        self.state().own = config.tracks.clone();
+        self.state().is_partial = is_partial;
+        for track in self.tracks().into_iter().filter(|&track| self.state().inherited(track).is_some()) {
+            if !is_partial {
                 let table = Detector::table(track);
                 tracing::warn!("{table} has no `activate`; using the commands that loaded that detector");
-                written.take_control_from(recorded);
             }
+            let written = config.tracks.entry(track).or_default();
+            self.in_force(track, written).into_iter().for_each(|it| written.take_control_from(it));
         }
         config.on_track(config.track)
+    }
+
+    /// The commands that are now to load and stop the track's detector, if they differ from those `in_use`. A slow place,
+    /// a failed load or a rotation can change them at any time.
+    pub fn in_force(&self, track: TrackName, in_use: &Detector) -> Option<Detector> {
+        let (state, none) = (self.state(), Detector::default());
+        let due = state.inherited(track).map(|it| &it.detector).or(state.own.get(&track)).unwrap_or(&none);
+        (state.entries.commands.contains_key(&track) && !control_alike(due, in_use)).then(|| due.clone())
     }
 
     /// The later commands count, and no copy takes a track or its commands away.
@@ -232,6 +293,8 @@ impl DetectorRecord {
                     .entries
                     .unproven
                     .extend(value.unproven.into_iter().filter(|(track, _)| !state.noted.contains(track)));
+                state.entries.unended = value.unended;
+                state.entries.unended.retain(|track, _| !state.noted.contains(track));
             }
             state.serial = state.serial.max(serial);
             state.drop_withdrawn();

@@ -30,8 +30,10 @@ pub struct Symptoms(Option<mpsc::SyncSender<Symptom>>);
 pub enum Symptom {
     Ended(DetectorCall, Option<Failure>),
     DiskError(String),
-    /// The commands that the config lacks have been found in the record of the detectors.
-    CommandsFound,
+    /// Other commands have come into force, or none.
+    Commands {
+        has_activate: bool,
+    },
 }
 
 /// What outlasts a restart.
@@ -101,7 +103,7 @@ fn serve(
         match symptoms.recv_timeout(timers::DIAGNOSIS_INTERVAL) {
             Ok(Symptom::Ended(call, failed)) => failure = after(failure, &call, failed),
             Ok(Symptom::DiskError(text)) => error = Some((trouble(&text), Instant::now())),
-            Ok(Symptom::CommandsFound) => fixed.no_activate = false,
+            Ok(Symptom::Commands { has_activate }) => fixed.no_activate = !has_activate,
             Err(mpsc::RecvTimeoutError::Timeout) => {}
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }

@@ -27,7 +27,10 @@ pub const STOP_NOTE_READ_TIMEOUT: Duration = Duration::from_millis(100);
 pub const DEPUTY_TOLERANCE: Duration = Duration::from_secs(1);
 /// The longest that a start waits to read the record of the detectors, or a load to save it.
 pub const DETECTOR_RECORD_TIMEOUT: Duration = Duration::from_millis(500);
-/// The wait after a place has failed to read that record.
+/// How long after a start an `activate` that takes the boat down is put off. The wait doubles with each further try.
+pub const FATAL_LOAD_DELAY: Duration = Duration::from_secs(120);
+pub const MAX_FATAL_LOAD_DELAY: Duration = Duration::from_secs(86_400);
+/// The wait after a place has failed to read the record of the detectors.
 pub const DETECTOR_RECORD_REREAD: Duration = Duration::from_secs(1);
 /// How often to look whether a command that could not be killed has ended: within its time limit, and after that.
 pub const STRAGGLER_POLL: Duration = Duration::from_millis(500);

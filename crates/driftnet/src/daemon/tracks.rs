@@ -72,6 +72,7 @@ impl Tracks {
     /// node's deadlines.
     pub fn follow(&mut self, node: &mut Node) {
         node.ledgers().iter().for_each(|ledger| _ = self.of(ledger.track()));
+        self.setup.record.follow(node.ledgers().trust());
         for (&track, threads) in &mut self.all {
             if self.setup.record.has(track) {
                 node.mind(track);
@@ -104,11 +105,12 @@ impl TrackSetup {
 }
 
 impl TrackThreads {
-    /// Whatever was confirmed while the commands were missing was no proof.
+    /// Whatever was confirmed under other commands is no proof.
     fn recall_commands(&mut self, node: &mut Node, track: TrackName) {
         if self.detector.recall_commands() {
             node.doubt_detector(track);
-            self.symptoms.note(Symptom::CommandsFound);
+            self.symptoms
+                .note(Symptom::Commands { has_activate: self.detector.commands().activate.is_some() });
         }
     }
 

@@ -34,8 +34,7 @@ fn fail_a_trial(harbour: &Harbour, version: u32) {
     harbour.wait_until("it goes back", || harbour.read("auk/log").contains("went_back"));
 }
 
-/// What a start loads under config 3, once this other config is withdrawn.
-fn loaded_without(mut harbour: Harbour, version: u32) -> String {
+fn withdraw(harbour: &Harbour, version: u32) {
     harbour.at_shore("export records --records-only");
     harbour
         .ok(&format!("rotate release --track {CONFIG} --withdraw {version} --fleet fleet --records records"));
@@ -46,6 +45,11 @@ fn loaded_without(mut harbour: Harbour, version: u32) -> String {
     harbour.wait_until("the boat has the rotation", || {
         harbour.status_on("auk", "default")["amendments"] == after
     });
+}
+
+/// What a start loads under config 3, once this other config is withdrawn.
+fn loaded_without(mut harbour: Harbour, version: u32) -> String {
+    withdraw(&harbour, version);
     harbour.wait_on("auk", CONFIG, 3);
     ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
     fs::write(harbour.path("auk/has"), "nothing").unwrap();
@@ -72,6 +76,16 @@ fn a_failed_trial_does_not_save_the_commands_of_a_withdrawn_config() {
     let harbour = having_kept(&[&commands_of("thief"), NO_COMMANDS]);
     fail_a_trial(&harbour, 4);
     assert_eq!(loaded_without(harbour, 2), "nothing");
+}
+
+#[test]
+fn a_withdrawal_ends_inherited_commands_with_no_restart() {
+    let harbour = having_kept(&[&commands_of("owner"), &commands_of("thief"), NO_COMMANDS]);
+    assert_eq!(harbour.read("auk/has"), "thief 1\n");
+    withdraw(&harbour, 3);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert_eq!(harbour.read("auk/has"), "owner 2\n");
 }
 
 #[test]

@@ -113,6 +113,47 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
     assert_eq!(harbour.read("auk/has"), "1\n");
 }
 
+/// The boat's config is set aside, and three more runs have ended in the midst of that config's `activate`.
+fn taken_down_by_activate(own: &str) -> Harbour {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", own);
+    let mut harbour = harbour.launch(&["auk"]);
+    let activate = "[ ! -e fatal ] || { echo >> fatal; sleep 60; }";
+    harbour.publish_config(2, &format!("[detector]\nactivate = '{activate}'\nstop = 'touch stopped'\n"));
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_on("auk", CONFIG, 2);
+    fs::write(harbour.path("auk/fatal"), "").unwrap();
+    fs::write(harbour.path("auk/has"), "off\n").unwrap();
+    harbour = set_aside(harbour);
+    for loads in 1..=3 {
+        harbour.wait_until("`activate` runs", || harbour.read("auk/fatal").len() == loads);
+        harbour.stop("auk", Signal::KILL);
+        harbour.start_with("auk", launcher());
+    }
+    harbour
+}
+
+#[test]
+fn an_inherited_activate_that_takes_the_boat_down_gives_way_to_the_boats_own() {
+    let harbour = taken_down_by_activate(SERVICE);
+    harbour
+        .wait_until("it loads", || harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3);
+    assert_eq!(harbour.read("auk/fatal").len(), 3);
+    assert!(harbour.path("auk/stopped").exists(), "the other commands' detector may still run");
+}
+
+#[test]
+fn or_waits_until_the_boat_has_taken_a_better_config() {
+    let mut harbour = taken_down_by_activate("");
+    harbour.start("shore");
+    harbour.publish_config(3, SERVICE);
+    harbour.stage_on(CONFIG, 3);
+    harbour
+        .wait_until("it loads", || harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3);
+    assert_eq!(harbour.read("auk/fatal").len(), 3);
+    harbour.wait_on("auk", CONFIG, 3);
+}
+
 /// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.
 #[test]
 fn a_trial_does_not_put_off_the_reload_of_a_dead_detector() {
