@@ -46,5 +46,5 @@ pub use reports::HEARTBEAT;
 pub use retention::Retention;
 pub use saves::Urgency;
 pub use submissions::BundlePart;
-pub use track::Activity;
+pub use track::{Activity, CrewsHold};
 pub use wire::{Frame, Keyring};

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::Position;
+use driftnet_node::{CrewsHold, Position};
 use driftnet_release::{Diagnosis, Signature, TrackName};
 use driftnet_store::{Done, Remembered};
 use rustix::{
@@ -28,7 +28,7 @@ pub enum Input {
     DetectorInDoubt(TrackName),
     Diagnosis(TrackName, Diagnosis),
     /// What is left of a hold by the crew, which the second place was too slow to tell of at the start.
-    HeldFor(TrackName, Duration),
+    HeldFor(TrackName, CrewsHold),
     Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(VerifiedCall),
     Position(Position),

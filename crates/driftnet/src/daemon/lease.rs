@@ -14,7 +14,8 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_release::TrackName;
+use driftnet_node::CrewsHold;
+use driftnet_release::{TrackName, Version};
 use driftnet_store::{HOLDS_ARE_TIMED, Memo, MemoWriter, Reading, of_track};
 use serde::{Deserialize, Serialize};
 
@@ -52,12 +53,25 @@ struct Lease {
     /// The wall clock at that moment.
     #[serde(default)]
     saved_at: u64,
+    #[serde(default)]
+    began_on: Option<Version>,
 }
 
 impl Lease {
-    fn new(length: Duration) -> Self {
-        let (taken, left) = (since_boot(), length.min(timers::MAX_HOLD));
-        Self { boot: this_boot().unwrap_or_default(), until: taken + left, taken, left, saved_at: unix_s() }
+    fn new(CrewsHold { left, began_on }: CrewsHold) -> Self {
+        let (taken, left) = (since_boot(), left.min(timers::MAX_HOLD));
+        Self {
+            boot: this_boot().unwrap_or_default(),
+            until: taken + left,
+            taken,
+            left,
+            saved_at: unix_s(),
+            began_on,
+        }
+    }
+
+    fn hold(&self) -> CrewsHold {
+        CrewsHold { left: self.left, began_on: self.began_on }
     }
 
     fn is_of_this_boot(&self) -> bool {
@@ -67,7 +81,7 @@ impl Lease {
     /// The same lease, as of now.
     fn run_down(&self) -> Self {
         if !self.is_of_this_boot() {
-            return Self::new(self.left);
+            return Self::new(self.hold());
         }
         let left = self.until.saturating_sub(since_boot()).min(timers::MAX_HOLD);
         Self { left, saved_at: unix_s(), ..self.clone() }
@@ -96,13 +110,13 @@ impl LeaseWriter {
         replicas: &Replicas,
         tracks: &[TrackName],
         post: &Post,
-    ) -> io::Result<(Self, Vec<(TrackName, Duration)>)> {
+    ) -> io::Result<(Self, Vec<(TrackName, CrewsHold)>)> {
         let writer = Self { memos: MemoWriter::start(replicas.folders())?, leases: Arc::default() };
         let ([data, second], mut holds) = (replicas.folders(), Vec::new());
         for &track in tracks {
             let Recalled { latest, is_final } = recall(data, Some(second), track);
             let lease = latest.as_ref().map(|memo| memo.value.run_down());
-            holds.extend(lease.as_ref().map(|lease| (track, lease.left)));
+            holds.extend(lease.as_ref().map(|lease| (track, lease.hold())));
             writer.leases().extend(lease.clone().map(|lease| (track, lease)));
             if is_final {
                 lease.iter().for_each(|lease| _ = writer.memos.save(&of_track(FILE, track), lease));
@@ -118,9 +132,9 @@ impl LeaseWriter {
         Ok((writer, holds))
     }
 
-    pub fn save(&self, track: TrackName, length: Duration) -> Saving {
+    pub fn save(&self, track: TrackName, hold: CrewsHold) -> Saving {
         let mut leases = self.leases();
-        leases.insert(track, Lease::new(length));
+        leases.insert(track, Lease::new(hold));
         Saving(self.memos.save(&of_track(FILE, track), &leases[&track]))
     }
 
@@ -141,7 +155,7 @@ impl LeaseWriter {
         let mut leases = self.leases();
         if let Some(copy) = later.filter(|_| leases.get(&track).map(|lease| lease.taken) == taken) {
             leases.insert(track, copy.value.run_down());
-            post.send(Input::HeldFor(track, leases[&track].left));
+            post.send(Input::HeldFor(track, leases[&track].hold()));
         }
         leases.get(&track).into_iter().for_each(|lease| _ = self.memos.save(&file, lease));
     }
@@ -175,9 +189,9 @@ impl Saving {
 
 /// Carries a hold over, for a boat that changes data folders.
 pub fn carry(from: &Path, to: &Path, track: TrackName) -> Result<()> {
-    let left = remaining(from, None, track);
-    if left > remaining(to, None, track) {
-        MemoWriter::start([to, from])?.save(&of_track(FILE, track), &Lease::new(left)).data.recv()??;
+    let hold = recall(from, None, track).latest.map(|memo| memo.value.run_down().hold());
+    if let Some(hold) = hold.filter(|it| it.left > remaining(to, None, track)) {
+        MemoWriter::start([to, from])?.save(&of_track(FILE, track), &Lease::new(hold)).data.recv()??;
     }
     Ok(())
 }
@@ -207,7 +221,8 @@ fn recall(data: &Path, second: Option<&Path>, track: TrackName) -> Recalled {
         (Reading::Unknown(error), Reading::Absent | Reading::Unknown(_)) => {
             let what = "no copy of a hold can be read, so this boat is held for 12 hours; `driftnet hold 0s` ends that";
             tracing::warn!(error, "{what}");
-            Recalled { latest: Some(Memo { serial: 0, value: Lease::new(timers::MAX_HOLD) }), is_final: true }
+            let value = Lease::new(CrewsHold { left: timers::MAX_HOLD, began_on: None });
+            Recalled { latest: Some(Memo { serial: 0, value }), is_final: true }
         }
         (own, spare) => {
             let is_final = !spare.is_unknown();

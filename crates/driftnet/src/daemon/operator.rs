@@ -63,7 +63,11 @@ impl Operator {
             VerifiedRequest::RootsRecords => {
                 return answer.send(records(ledgers, ledgers.main().roots_records()));
             }
-            VerifiedRequest::Hold(lease) => return answer.send(hold(node, now, track, lease)),
+            VerifiedRequest::Hold(lease, began_on) => {
+                let reply = hold(node, now, track, lease);
+                node.hold_began_on(track).into_iter().for_each(|version| _ = began_on.send(version));
+                return answer.send(reply);
+            }
             VerifiedRequest::ExpectMore => {
                 node.expect_more(now);
                 return answer.send(Reply::Done);

@@ -102,7 +102,7 @@ impl ProtocolLoop {
             }
             Input::DetectorInDoubt(track) => node.doubt_detector(track),
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
-            Input::HeldFor(track, left) => node.resume_hold(track, left),
+            Input::HeldFor(track, hold) => node.resume_hold(track, hold),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
             Input::Operator(call) => self.operator.serve(call, node, now),
             Input::Position(fix) => node.handle_position(now, Some(fix)),

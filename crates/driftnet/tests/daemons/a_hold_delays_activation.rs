@@ -232,6 +232,34 @@ fn a_held_boat_that_loses_its_data_folder_returns_to_the_held_version_and_no_fur
     });
 }
 
+#[test]
+fn the_lease_alone_keeps_a_boat_on_the_fallback_that_it_was_held_on() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.ok("hold 6h auk --wait --config shore/driftnet.toml");
+    harbour.wait_until("the second place has the held version", || {
+        let second = Remembered::read(&RealDisk::only_to_read(harbour.path("auk/second")));
+        second.is_ok_and(|it| it.entries.iter().any(|entry| matches!(entry, Kept::HeldOn(..))))
+    });
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.copy("auk/second", "auk/stale");
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    fs::create_dir(harbour.path("auk/data")).unwrap();
+    harbour.start("auk");
+    harbour.wait_running("auk", 1);
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.stop("auk", Signal::KILL);
+    // These writes were too slow for the power cut.
+    fs::write(harbour.path("auk/data/measurements"), "").unwrap();
+    fs::remove_dir_all(harbour.path("auk/second")).unwrap();
+    fs::rename(harbour.path("auk/stale"), harbour.path("auk/second")).unwrap();
+    harbour.start_all();
+    harbour.wait_for("auk", "built", 2);
+    thread::sleep(Duration::from_secs(25));
+    assert!(harbour.is_current("auk", 1));
+}
+
 /// F8. The start is held up once its socket is open, so that the status is the first thing that the node is given.
 #[test]
 fn a_status_that_comes_before_the_first_step_tells_of_no_hold() {

@@ -11,9 +11,9 @@ use std::cmp::Reverse;
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, role};
+use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, Version, role};
 use driftnet_store::{Job, Reading};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::AnswerTimer;
 use crate::{
@@ -64,6 +64,14 @@ impl ShoreHold {
             }
         };
         Self(Some(Box::new(taken)))
+    }
+
+    /// The version that was saved with a hold which has yet to end.
+    pub fn began_on(saved: &Reading<Bytes>) -> Option<Version> {
+        let Reading::Found(bytes) = saved else { return None };
+        decode::<(HoldOrder, u32, Version)>(bytes)
+            .filter(|&(_, left_s, _)| left_s > 0)
+            .map(|(.., version)| version)
     }
 
     /// Takes up what an earlier run saved in the second place.
@@ -136,7 +144,13 @@ impl ShoreHold {
     }
 
     /// `halt` gives up any move to a newer version, and returns false if one has gone too far for that.
-    pub fn review(&mut self, now: Time, out: &mut Outputs, halt: impl FnOnce(&mut Outputs) -> bool) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        began_on: Option<Version>,
+        halt: impl FnOnce(&mut Outputs) -> bool,
+    ) {
         let Some(taken) = &mut self.0 else { return };
         let left = taken.ends_at - now;
         taken.is_in_force = taken.is_in_force || left.is_zero() || halt(out);
@@ -147,7 +161,7 @@ impl ShoreHold {
             } else {
                 now + (left / 10).clamp(timers::MIN_HOLD_SAVE_INTERVAL, timers::MAX_HOLD_SAVE_INTERVAL)
             };
-            let bytes = taken.bytes.insert(encode(taken.order, left.as_secs_f64().ceil() as u32));
+            let bytes = taken.bytes.insert(encode(taken.order, left.as_secs_f64().ceil() as u32, began_on));
             out.job(Job::SaveHold(out.track, bytes.clone()));
         }
     }
@@ -163,7 +177,7 @@ impl ShoreHold {
 
 impl TakenHold {
     fn resumed(now: Time, order: HoldOrder, left_s: u32, saved: Option<HoldOrder>) -> Self {
-        Self { saved, bytes: Some(encode(order, left_s)), ..Self::new(now, order, left_s) }
+        Self { saved, bytes: Some(encode(order, left_s, None)), ..Self::new(now, order, left_s) }
     }
 
     fn new(now: Time, order: HoldOrder, left_s: u32) -> Self {
@@ -182,12 +196,17 @@ impl TakenHold {
 }
 
 /// A hash follows, since a number that rot had raised would make the boat refuse every later hold.
-fn encode(order: HoldOrder, left_s: u32) -> Bytes {
-    let body = postcard::to_stdvec(&(order, left_s)).expect("a Vec always has room");
+/// Version 0.2.0 ignores `began_on`.
+fn encode(order: HoldOrder, left_s: u32, began_on: Option<Version>) -> Bytes {
+    let body = match began_on {
+        Some(version) => postcard::to_stdvec(&(order, left_s, version)),
+        None => postcard::to_stdvec(&(order, left_s)),
+    };
+    let body = body.expect("a Vec always has room");
     [&body[..], &Hash::of(&body).0].concat().into()
 }
 
-fn decode(bytes: &Bytes) -> Option<(HoldOrder, u32)> {
+fn decode<T: DeserializeOwned>(bytes: &Bytes) -> Option<T> {
     let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| Hash::of(body).0 == **hash)?;
     postcard::from_bytes(body).ok()
 }

@@ -13,7 +13,7 @@ use crate::{
     output::{Answer, Hook},
     reports::{Reporter, wanted_metrics},
     retention::Retention,
-    track::{Demand, Shared, Track},
+    track::{CrewsHold, Demand, Shared, Track},
 };
 
 const UNKNOWN: &str = "a driver names only tracks that are among the node's ledgers";
@@ -86,9 +86,14 @@ impl Node {
         self.with_track(track, |track, shared| track.hold(now, shared.out, lease))
     }
 
+    /// What the driver must save with a hold that has just been granted.
+    pub fn hold_began_on(&self, track: TrackName) -> Option<Version> {
+        self.track(track).hold_began_on
+    }
+
     /// Takes up a hold that an earlier run granted. Call this as soon as the track is known.
-    pub fn resume_hold(&mut self, track: TrackName, left: Duration) {
-        self.with_track(track, |track, shared| track.resume_hold(shared.link.now + left));
+    pub fn resume_hold(&mut self, track: TrackName, hold: CrewsHold) {
+        self.with_track(track, |track, shared| track.resume_hold(shared.link.now, hold));
     }
 
     /// How long the track's detector has been owed a `stop` for a rolled-back version that it may have. The driver

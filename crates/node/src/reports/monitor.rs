@@ -217,16 +217,6 @@ impl Monitor {
         self.step_back.outcome().map(|(from, has_helped)| SteppedBack { from: Version(from), has_helped })
     }
 
-    pub fn hold_began_on(&self) -> Option<Version> {
-        self.saved.hold_began_on
-    }
-
-    pub fn set_hold_began_on(&mut self, now: Time, out: &mut Outputs, version: Option<Version>) {
-        if std::mem::replace(&mut self.saved.hold_began_on, version) != version {
-            self.save(now, out);
-        }
-    }
-
     /// The daemon has been told to end, so the next start follows no crash.
     pub fn end(&mut self) {
         self.saved.is_running = false;

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_release::{Hash, Version, verdict};
+use driftnet_release::{Hash, verdict};
 use driftnet_store::{Contents, Job};
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +21,6 @@ pub(super) struct Saved {
     pub logbook: verdict::Saved,
     pub trials: verdict::Trials,
     pub waited: Waited,
-    /// While the boat is held: the version that ran when the latest hold began.
-    #[serde(skip)]
-    pub hold_began_on: Option<Version>,
 }
 
 impl Saved {
@@ -40,17 +37,15 @@ impl Saved {
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        let (past, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        (saved.logbook.past, saved.hold_began_on) = (past, postcard::from_bytes(rest).ok());
+        saved.logbook.past = postcard::from_bytes(rest).unwrap_or_default();
         (Hash::of(body) == Hash(*hash)).then_some(saved)
     }
 
     /// Version 0.2.0 ignores what follows the fields that it knows.
     fn encode(&self) -> Vec<u8> {
-        let body = match (&self.logbook.past, self.hold_began_on) {
-            (past, None) if *past == Default::default() => postcard::to_stdvec(self),
-            (past, None) => postcard::to_stdvec(&(self, past)),
-            (past, Some(version)) => postcard::to_stdvec(&(self, past, version)),
+        let body = match &self.logbook.past {
+            past if *past == Default::default() => postcard::to_stdvec(self),
+            past => postcard::to_stdvec(&(self, past)),
         };
         body.expect("a Vec always has room")
     }

@@ -1,23 +1,21 @@
 //! A hold keeps a track on the version that it ran when the hold began. A boat that loses that version, to corruption or
 //! with its data folder, returns to it. Only a rollback or a withdrawal gives the hold another version.
 
-use driftnet_base::Time;
 use driftnet_release::Version;
 
 use super::{Shared, Track};
-use crate::output::Outputs;
 
 impl Track {
     /// Whoever begins a hold expects the version that runs, even if the other kind of hold would return to a newer one.
-    pub(super) fn begin_hold(&mut self, now: Time, out: &mut Outputs) {
+    pub(super) fn begin_hold(&mut self) {
         let Some(running) = self.activator.running().map(|it| it.version) else { return };
         self.installed.held_on = Some(running);
-        self.monitor.iter_mut().for_each(|it| it.set_hold_began_on(now, out, Some(running)));
+        self.hold_began_on = Some(running);
     }
 
     /// Call before the activator chooses a version.
-    pub(super) fn review_held_version(&mut self, Shared { link, out, ledger, gossip, .. }: &mut Shared) {
-        let Self { installed, activator, monitor, .. } = self;
+    pub(super) fn review_held_version(&mut self, Shared { link, ledger, gossip, .. }: &mut Shared) {
+        let Self { installed, activator, hold_began_on, .. } = self;
         // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
         let is_live = |&version: &Version| {
             let known = installed.all().filter(|it| it.version == version);
@@ -28,7 +26,7 @@ impl Track {
         installed.held_on = if activator.held_for(link.now).is_zero() {
             // At a start, the holds may still be on their way from the disks.
             let is_over = activator.may_load() && !gossip.waking.awaits_a_place;
-            monitor.iter_mut().filter(|_| is_over).for_each(|it| it.set_hold_began_on(link.now, out, None));
+            hold_began_on.take_if(|_| is_over);
             held_on.filter(|_| !is_over)
         } else if running.is_some() || activator.stop().is_some() {
             held_on.or_else(|| installed.displaced_before(ledger, installed.held_on?)).max(running)

@@ -1,12 +1,37 @@
-//! What the second place keeps of a track's holds, so that a boat which loses its data folder stays on its mission's model.
+//! What outlasts the daemon of a track's holds, so that a boat which restarts or loses its data folder stays on its
+//! mission's model.
+
+use std::time::Duration;
 
 use driftnet_base::{BoatId, Time};
+use driftnet_release::Version;
 use driftnet_store::Kept;
 
 use super::Track;
-use crate::{ledger::Ledger, reports::Monitor};
+use crate::ledger::Ledger;
+
+/// A hold of the crew's, as the driver saves it.
+#[derive(Clone, Copy, Debug)]
+pub struct CrewsHold {
+    pub left: Duration,
+    /// The version that ran when the latest hold began.
+    pub began_on: Option<Version>,
+}
 
 impl Track {
+    pub fn resume_hold(&mut self, now: Time, hold: CrewsHold) {
+        self.activator.set_crews_hold(now + hold.left);
+        let began_on = hold.began_on.filter(|_| !hold.left.is_zero());
+        // A held boat can only have fallen, so of two holds the later began on the older version.
+        self.hold_began_on = self.hold_began_on.into_iter().chain(began_on).min();
+        self.cap_held_version();
+    }
+
+    /// The second place may have missed the beginning of the latest hold.
+    fn cap_held_version(&mut self) {
+        self.installed.held_on = self.installed.held_on.map(|it| it.min(self.hold_began_on.unwrap_or(it)));
+    }
+
     /// The entries that the second place should have: shore's hold, and the version that any hold is keeping.
     pub fn holds_to_keep(&self, boat: BoatId) -> impl Iterator<Item = Kept> + use<> {
         let hold = self.shore_hold.last_saved().map(|saved| Kept::Hold(self.name, saved, boat));
@@ -21,10 +46,8 @@ impl Track {
                 self.activator.set_shores_hold(self.shore_hold.ends_at());
             }
             &Kept::HeldOn(track, version, of) if (track, of) == (self.name, boat) => {
-                // The second place may have missed the beginning of the latest hold.
-                let began_on = self.monitor.as_ref().and_then(Monitor::hold_began_on);
-                let version = version.min(began_on.unwrap_or(version));
                 self.installed.held_on = self.installed.held_on.max(Some(version));
+                self.cap_held_version();
             }
             _ => {}
         }

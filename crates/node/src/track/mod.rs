@@ -18,8 +18,8 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{Content, Record, Release, Stamp, TrackName, Version};
 use driftnet_store::Contents;
 
-pub use self::status::Activity;
 pub(crate) use self::versions::Demand;
+pub use self::{holds::CrewsHold, status::Activity};
 use crate::{
     chunks::ChunkTable,
     install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
@@ -58,6 +58,9 @@ pub(crate) struct Track {
     pub search: Search,
     activator: Activator,
     shore_hold: ShoreHold,
+    /// While the boat is held: the version that ran when the latest hold began. Each hold saves this in the write that
+    /// confirms it.
+    pub hold_began_on: Option<Version>,
     lost_list: lost_list::LostList,
     retries: Retries,
     scrubber: Scrubber,
@@ -112,6 +115,7 @@ impl Track {
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
+            hold_began_on: ShoreHold::began_on(&contents.hold),
             lost_list: Default::default(),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
@@ -203,27 +207,24 @@ impl Track {
             self.activator.halt(out, &mut self.installed)?;
         }
         if self.activator.set_crews_hold(now + lease) <= now && !lease.is_zero() {
-            self.begin_hold(now, out);
+            self.begin_hold();
         }
         Ok(())
     }
 
     fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, .. }: &mut Shared) {
-        let Self { shore_hold, activator, installed, reporter: Some(reporter), .. } = self else { return };
+        let Self { shore_hold, reporter: Some(reporter), .. } = self else { return };
         let was_held = shore_hold.ends_at() > link.now;
         let list = router.flood.list_in_force(ledger.trust());
         if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
             reporter.prompts += 1;
         }
-        shore_hold.review(link.now, out, |out| activator.halt(out, installed).is_ok());
-        activator.set_shores_hold(shore_hold.ends_at());
         if !was_held && shore_hold.ends_at() > link.now {
-            self.begin_hold(link.now, out);
+            self.begin_hold();
         }
-    }
-
-    pub fn resume_hold(&mut self, until: Time) {
-        self.activator.set_crews_hold(until);
+        let Self { shore_hold, activator, installed, hold_began_on, .. } = self;
+        shore_hold.review(link.now, out, *hold_began_on, |out| activator.halt(out, installed).is_ok());
+        activator.set_shores_hold(shore_hold.ends_at());
     }
 
     /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.

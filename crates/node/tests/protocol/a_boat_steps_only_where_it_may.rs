@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::aboard::{Aboard, obeys};
+use crate::bench::FLEET;
 use crate::office::Office;
-use driftnet_node::{Answer, Hook};
-use driftnet_release::{BoatId, Direct, Part, TrackName, Version};
+use driftnet_node::{Answer, CrewsHold, Hook};
+use driftnet_release::{BoatId, Direct, Part, Stage, TrackName, Version};
 use driftnet_store::{Kept, Lane, RealDisk, Remembered, Store};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -258,4 +259,49 @@ fn recover_does_not_move_a_held_boat_to_a_repaired_version() {
         (RealDisk::new(boat.bench.path("")), Remembered { entries, ..Remembered::default() });
     let (store, contents) = Store::open_with(Arc::new(disk), Arc::new(Direct), None, second).unwrap();
     assert_eq!(store.recover(&contents, || false).unwrap().version, Version(1));
+}
+
+/// The versions that a boat loads in an hour. Every 40 s, `crashes` is given its version and the number of the round.
+fn runs_with_crashes(is_licensed: bool, is_held: bool, crashes: impl Fn(u32, usize) -> bool) -> Vec<u32> {
+    let mut boat = Aboard::on(1);
+    let second = boat.version(2);
+    let mut stage = Stage::for_all(second.release.id(), Version(2), FLEET.trust.epoch());
+    stage.plan.step_back = is_licensed;
+    boat.bench.hear(&second.records[0]);
+    boat.bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+    boat.pass(1, obeys);
+    boat.bench.hear_part(&second, Part::Delta);
+    boat.pass_until(obeys, |boat| boat.says() == Some(2));
+    for round in 0..90 {
+        boat.pass(40, obeys);
+        if crashes(boat.has.unwrap(), round) {
+            boat = boat.restart();
+            let left = if is_held { HOUR } else { Duration::ZERO };
+            boat.bench.node.resume_hold(TrackName::DEFAULT, CrewsHold { left, began_on: None });
+        }
+    }
+    assert_eq!(boat.bench.recover().ok(), boat.has.map(Version));
+    boat.loads()
+}
+
+/// A known issue: journal/bugs/4.46-no-step-back-from-crashes.md.
+#[test]
+#[should_panic(expected = "it stayed on the version that crashes it")]
+fn with_a_licence_it_steps_back_from_a_version_that_keeps_crashing_it() {
+    let loads = runs_with_crashes(true, false, |version, _| version == 2);
+    assert!(loads.last() == Some(&1), "it stayed on the version that crashes it");
+}
+
+#[test]
+fn crashes_send_it_back_neither_with_no_licence_nor_under_a_hold() {
+    for (is_licensed, is_held) in [(false, false), (true, true)] {
+        assert!(!runs_with_crashes(is_licensed, is_held, |version, _| version == 2).contains(&1));
+    }
+}
+
+#[test]
+fn power_cuts_do_not_cost_it_its_version() {
+    for cuts in [3, 5, 7, 40] {
+        assert_eq!(runs_with_crashes(true, false, |_, round| round < cuts).last(), Some(&2), "{cuts}");
+    }
 }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
-use driftnet_node::{Answer, Hook};
+use driftnet_node::{Answer, CrewsHold, Hook};
 use driftnet_release::{BoatId, Part, TrackName, Version};
 use driftnet_store::{CURRENT, Kept, Lane, Remembered, chunk_file};
 
@@ -125,12 +125,13 @@ fn reverted_past_a_displaced_version(held_for: Duration) -> Aboard {
 }
 
 fn restart_held(boat: Aboard) -> Aboard {
+    let began_on = boat.bench.node.hold_began_on(TrackName::DEFAULT);
     let mut boat = boat.restart();
-    boat.bench.node.resume_hold(TrackName::DEFAULT, 60 * MINUTE);
+    boat.bench.node.resume_hold(TrackName::DEFAULT, CrewsHold { left: 60 * MINUTE, began_on });
     boat
 }
 
-fn offer_second(boat: &mut Aboard) {
+pub fn offer_second(boat: &mut Aboard) {
     for _ in 0..120 {
         for part in [Part::Delta, Part::Index, Part::Model] {
             boat.bench.hear_part(&boat.version(2), part);
@@ -187,9 +188,8 @@ fn the_hold_that_began_last_names_the_version_though_the_second_place_missed_it(
     }
 }
 
-/// 2.86. The second hold's lease is all that reaches a disk.
+/// The second hold's lease is all that reaches a disk.
 #[test]
-#[should_panic(expected = "it left the version that it was held on")]
 fn or_though_both_places_missed_it() {
     let mut boat = Aboard::on(2);
     hold(&mut boat, 60 * MINUTE);

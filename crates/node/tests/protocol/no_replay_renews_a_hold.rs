@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use driftnet_node::wire::*;
 use driftnet_release::*;
-use driftnet_store::Lane;
+use driftnet_store::{Kept, Lane, Remembered};
 
+use crate::a_hold_stops_only_moves_forward::offer_second;
+use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
 
 const BOAT: BoatId = BoatId(1);
@@ -168,4 +170,19 @@ fn with_no_sound_copy_a_boat_holds_itself_until_shore_can_repeat_the_order() {
     let mut alone = damaged();
     alone.pass(610);
     assert_eq!(left_after(&mut alone.restart(), &list(1001, None)), 0, "a restart renewed it");
+}
+
+#[test]
+fn a_confirmed_hold_names_its_version_though_no_other_write_has_ended() {
+    let mut boat = Aboard::on(2);
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    hear(&mut boat.bench, &list(1000, Some((1000, 3600))));
+    assert_eq!(confirmed(&mut boat.bench, &Lane::ALL), Some(1000));
+    std::fs::write(boat.bench.path("measurements"), "").unwrap();
+    boat = boat.restart();
+    let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BOAT)];
+    boat.bench.node.handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(1));
 }

@@ -1,9 +1,7 @@
 //! Known issues of a boat's, each as an expected failure. journal/bugs tells of each under its number.
 
 use crate::aboard::{Aboard, CORRUPT, obeys};
-use crate::bench::FLEET;
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, Stage, Version};
 
 /// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
 fn with_no_sound_model() -> Option<u32> {
@@ -162,26 +160,4 @@ fn but_a_long_check_ends_on_a_detector_that_loads_only_the_new_version() {
         (hook != Hook::Check || checked_s > 200).then_some(Answer::of(!hook.loads() || version == 3))
     };
     boat.pass_until(detector, |boat| boat.has == Some(3));
-}
-
-/// 4.46. Version 2 takes the boat down every 40 s, for an hour.
-#[test]
-#[should_panic(expected = "it stayed on the version that crashes it")]
-fn with_a_licence_it_steps_back_from_a_version_that_keeps_crashing_it() {
-    let mut boat = Aboard::on(1);
-    let second = boat.version(2);
-    let mut stage = Stage::for_all(second.release.id(), Version(2), FLEET.trust.epoch());
-    stage.plan.step_back = true;
-    boat.bench.hear(&second.records[0]);
-    boat.bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
-    boat.pass(1, obeys);
-    boat.bench.hear_part(&second, Part::Delta);
-    boat.pass_until(obeys, |boat| boat.says() == Some(2));
-    for _ in 0..90 {
-        boat.pass(40, obeys);
-        if boat.has == Some(2) {
-            boat = boat.restart();
-        }
-    }
-    assert!(boat.has == Some(1), "it stayed on the version that crashes it");
 }

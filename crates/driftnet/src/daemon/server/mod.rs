@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use driftnet_node::BundlePart;
+use driftnet_node::{BundlePart, CrewsHold};
 use driftnet_release::{ReleaseId, TrackName, Version};
 use driftnet_shore::{Caller, Order, Patience};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -56,7 +56,8 @@ pub enum VerifiedRequest {
     Submit(BundlePart, Caller),
     /// Answered once the release would outlast the loss of this shore, if there are others.
     SecondCopy(ReleaseId),
-    Hold(Duration),
+    /// The loop sends back the version to save with the hold.
+    Hold(Duration, mpsc::Sender<Version>),
     Doubt(Version),
     /// The next part of a bundle is arriving.
     ExpectMore,
@@ -191,8 +192,9 @@ impl Server {
             "a hold lasts 12 hours at most; take a shorter one, and renew it"
         );
         let leases = self.leases.lock().expect("a panic ends the daemon");
-        self.ask_about(track, stream, VerifiedRequest::Hold(length))?;
-        let saving = leases.save(track, length);
+        let (tell, began_on) = mpsc::channel();
+        self.ask_about(track, stream, VerifiedRequest::Hold(length, tell))?;
+        let saving = leases.save(track, CrewsHold { left: length, began_on: began_on.try_recv().ok() });
         drop(leases);
         Ok(saving.wait(timers::REQUEST_TIMEOUT).map_or_else(Reply::Unsynced, |()| Reply::Done))
     }
