@@ -41,6 +41,15 @@ pub fn charter(config: &Config) -> Option<Trust> {
     Trust::from_bytes(fs::read(path(config, CHARTER)).ok()?.into()).ok()
 }
 
+/// Tells the store which boat this is, so that it knows what another has left. Call before either place is opened.
+pub fn name_this_boat(config: &Config) {
+    if let Some(trust) = charter(config) {
+        driftnet_store::keep_memos_of(trust.bytes().clone());
+        let plate = identity::Nameplate::aboard(&config.identity, &trust);
+        plate.into_iter().for_each(|it| driftnet_store::sign_memos_as(it.number.0));
+    }
+}
+
 /// The amendments are not verified here.
 pub fn chain(config: &Config) -> Vec<Bytes> {
     let bytes = fs::read(path(config, CHAIN)).unwrap_or_default();

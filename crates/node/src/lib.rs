@@ -36,7 +36,7 @@ mod track;
 pub mod wire;
 
 pub use cut::cut;
-pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time};
+pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time, backoff};
 pub use driftnet_transfer as transfer;
 pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};

@@ -21,6 +21,8 @@ pub struct Contents {
     pub tracks: Vec<Self>,
     /// Whether the detector has been given any version of the track here.
     pub has_run: bool,
+    /// Another boat was the last to run on this folder.
+    pub is_inherited: bool,
     /// With the amendments among `records`.
     pub trust: Trust,
     /// Those that stand, amendments first.
@@ -83,6 +85,7 @@ impl Contents {
             factory,
             tracks: Vec::new(),
             has_run: false,
+            is_inherited: false,
             trust,
             records: Vec::new(),
             deltas: Vec::new(),

@@ -25,6 +25,7 @@ mod repair;
 mod scrub;
 mod second;
 mod shape;
+mod sisters_folder;
 mod sources;
 mod spare_models;
 mod spares;
@@ -44,7 +45,7 @@ pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, 
 pub use memos::{Memo, MemoWriter, Saving, keep_memos_of, sign_memos_as};
 pub use packs::{StoredDelta, chunks_in};
 pub use paths::{
-    AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,
+    AUDIT, CHUNKS, CURRENT, DETECTORS, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,
     version_folder, version_in,
 };
 pub use reading::Reading;

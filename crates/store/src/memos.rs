@@ -23,7 +23,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::Hash;
+use driftnet_release::{BoatId, Hash};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
@@ -48,9 +48,15 @@ pub fn sign_memos_as(boat: u16) {
     BOAT.get_or_init(|| boat);
 }
 
-fn is_another_boats(bytes: &[u8]) -> bool {
+pub(crate) fn this_boat() -> Option<BoatId> {
+    BOAT.get().copied().map(BoatId)
+}
+
+/// Whether this is a sound memo that another boat wrote.
+pub(crate) fn is_another_boats(bytes: &[u8]) -> bool {
     let writer = serde_json::from_slice::<Value>(bytes).ok().and_then(|memo| memo.get("station")?.as_u64());
     writer.zip(BOAT.get()).is_some_and(|(writer, own)| writer != u64::from(*own))
+        && Memo::<Value>::decode(bytes).is_some()
 }
 
 fn ensure_own_place(place: &Path) -> io::Result<()> {
@@ -68,9 +74,7 @@ impl<T: DeserializeOwned + Send + 'static> Memo<T> {
     pub fn read(place: &Path, name: &str) -> Reading<Self> {
         match Reading::of(|| fs::read(place.join(name))) {
             Reading::Found(_) if ensure_own_place(place).is_err() => Reading::Absent,
-            Reading::Found(bytes) if is_another_boats(&bytes) && Self::decode(&bytes).is_some() => {
-                Reading::Absent
-            }
+            Reading::Found(bytes) if is_another_boats(&bytes) => Reading::Absent,
             reading => reading.parse(|bytes| Self::decode(&bytes)),
         }
     }

@@ -18,6 +18,8 @@ pub(crate) const STARTS: &str = "starts";
 pub(crate) const MEASUREMENTS: &str = "measurements";
 pub(crate) const SHORE_HOLD: &str = "shore-hold";
 pub(crate) const SUMMARY: &str = "summary";
+/// A memo that a boat's daemon saves in every run.
+pub const DETECTORS: &str = "detectors.json";
 pub(crate) const SLOWEST_LOAD: &str = "slowest-load";
 
 /// The name of a track's own copy of one of the data folder's files, such as `current@classifier`.

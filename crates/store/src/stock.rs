@@ -1,9 +1,9 @@
 //! Finds what a data folder holds of one track, from the names of its files and from its log.
 
-use driftnet_release::{BitSet, Part, Record, Release, Summary, TrackName, Verified};
+use driftnet_release::{BitSet, BoatId, Part, Record, Release, Summary, Verified};
 
 use crate::{
-    Contents, Mark, Reading, Store,
+    Contents, Kept, Mark, Reading, Store,
     durable::or_later,
     packs::ChunkFiles,
     paths::{self, of_track},
@@ -19,8 +19,10 @@ pub(crate) struct Stock<'a> {
     pub chunks: Vec<String>,
     pub folders: Vec<String>,
     pub from_second: &'a [Verified<Record>],
-    /// The tracks on which the second place says that a hold is keeping a version.
-    pub held: Vec<TrackName>,
+    /// What the second place has of the holds.
+    pub holds: Vec<Kept>,
+    /// This boat, if the folder was another's.
+    pub heir: Option<BoatId>,
 }
 
 impl Stock<'_> {
@@ -54,6 +56,7 @@ impl Stock<'_> {
         }
         store.built().extend(contents.built.iter().cloned());
         contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
+        self.heir.into_iter().for_each(|heir| store.inherit(&mut contents, heir, &self.holds));
         self.follow_current(&mut contents);
         contents
     }
@@ -93,7 +96,8 @@ impl Stock<'_> {
     fn follow_current(&self, contents: &mut Contents) {
         let is_current = |release: &Release| self.store.is_current(release).unwrap_or(false);
         for (release, mark) in contents.marks.iter_mut().filter(|(_, mark)| *mark == Mark::LeftDamaged) {
-            if self.held.contains(&release.track()) {
+            if self.holds.iter().any(|it| matches!(it, Kept::HeldOn(track, ..) if *track == release.track()))
+            {
                 // The return is a move forward, which waits for the hold.
                 *mark = Mark::PassedOver(0);
             } else if is_current(release) {

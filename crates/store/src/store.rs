@@ -102,9 +102,9 @@ impl Store {
             unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
-        let held_on = |entry: &Kept| if let Kept::HeldOn(track, ..) = entry { Some(*track) } else { None };
-        let held = holds_in_second.iter().filter_map(held_on).collect();
-        let stock = Stock { store: &store, releases, chunks, folders, from_second: &from_second, held };
+        let (holds, heir) = (holds_in_second.clone(), store.heir());
+        let stock =
+            Stock { store: &store, releases, chunks, folders, from_second: &from_second, holds, heir };
         let of_track = |factory: &Release| {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {

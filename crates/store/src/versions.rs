@@ -90,7 +90,9 @@ impl Store {
 
     fn allowed_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
         let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false));
-        current.filter(|current| !contents.must_not_run(current))
+        let is_own =
+            |current: &Release| !contents.is_inherited || contents.fallbacks().any(|it| it == current);
+        current.filter(|current| !contents.must_not_run(current) && is_own(current))
     }
 
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::{Format, timers};
 use crate::{
+    anchor,
     config::Config,
     control::Client,
     data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
@@ -48,6 +49,7 @@ fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
 }
 
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
+    anchor::name_this_boat(config);
     let mut remembered =
         read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
     remembered.is_unread = remembered.is_unread || leads_nowhere(&config.second);

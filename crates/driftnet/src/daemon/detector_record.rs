@@ -16,14 +16,13 @@ use std::{
 
 use driftnet_node::backoff;
 use driftnet_release::{TrackName, Trust};
-use driftnet_store::{Memo, MemoWriter, Reading, Saving};
+use driftnet_store::{DETECTORS as FILE, Memo, MemoWriter, Reading, Saving};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::{spawn_thread, timers};
 use crate::config::{Config, Detector};
 
-const FILE: &str = "detectors.json";
 const MOST_EARLIER: usize = 8;
 /// An inherited `activate` during which this many runs in a row have ended is taken to be what ends them.
 const MOST_UNENDED: u32 = 3;

@@ -314,3 +314,47 @@ fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
     harbour.at_shore("import fleet/amendments --withdraw");
     wait_held_on(1);
 }
+
+/// Brant's data folder is replaced with a copy of auk's. Only auk and shore run afterwards.
+fn copy_the_data_folder(harbour: &mut Harbour) {
+    ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+    fs::remove_dir_all(harbour.path("brant/data")).unwrap();
+    harbour.copy("auk/data", "brant/data");
+    harbour.start("auk");
+}
+
+fn assert_brant_stays_on_version_1(harbour: &mut Harbour) {
+    for _ in 0..2 {
+        harbour.start("brant");
+        harbour.wait_until("it loads a model", || !harbour.status("brant")["running"].is_null());
+        thread::sleep(Duration::from_secs(25));
+        assert_eq!(harbour.count("brant", "activated", 2), 0);
+        harbour.stop("brant", Signal::TERM);
+    }
+}
+
+#[test]
+fn a_sisters_data_folder_does_not_put_a_boat_in_her_stage() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 3 --pin auk --exclude brant");
+    harbour.wait_running("auk", 2);
+    copy_the_data_folder(&mut harbour);
+    harbour.refused("guard --config brant/driftnet.toml", &[]);
+    harbour.ok("recover --config brant/driftnet.toml");
+    assert!(harbour.is_current("brant", 1));
+    harbour.start("brant");
+    copy_the_data_folder(&mut harbour);
+    assert_brant_stays_on_version_1(&mut harbour);
+}
+
+#[test]
+fn a_sisters_data_folder_does_not_end_a_hold() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.at_shore("hold 6h auk brant --wait");
+    harbour.at_shore("hold 0s auk --wait");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    copy_the_data_folder(&mut harbour);
+    assert_brant_stays_on_version_1(&mut harbour);
+}

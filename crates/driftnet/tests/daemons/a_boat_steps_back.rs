@@ -53,3 +53,35 @@ fn a_boat_whose_latency_rises_steps_back_stays_back_and_tells_shore() {
     harbour.at_shore("retry 2 auk");
     harbour.wait_running("auk", 2);
 }
+
+#[test]
+fn but_not_from_a_tracks_first_model() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[tracks.sorter]\nhealth = 'echo >> samples; cat score'\nhealth_every = '1s'");
+    fs::write(harbour.path("auk/score"), "0.9").unwrap();
+    harbour.start_all();
+    harbour.ok("new-track sorter --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    let runs = |version| harbour.status("auk")["tracks"]["sorter"]["running"] == version;
+    harbour.wait_until("it has no model", || runs(1));
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --track sorter --key fleet/release.key --yes");
+    harbour.at_shore("stage 2 --percent 100 --soak 4s --step-back --track sorter");
+    harbour.assert_a_fall_brings_no_step_back(|| fs::write(harbour.path("auk/score"), "0.1").unwrap());
+}
+
+impl Harbour {
+    /// Auk's `health` must add a line to the file `samples` each time.
+    pub fn assert_a_fall_brings_no_step_back(&self, fall: impl FnOnce()) {
+        let take_samples = |more| {
+            let count = self.read("auk/samples").len() + more;
+            self.wait_until("it takes samples", || {
+                assert!(!self.read("auk/log").contains("stepped_back"), "it stepped back");
+                self.read("auk/samples").len() >= count
+            })
+        };
+        take_samples(35);
+        fall();
+        take_samples(70);
+    }
+}

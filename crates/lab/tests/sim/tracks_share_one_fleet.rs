@@ -104,3 +104,34 @@ fn a_switch_on_one_track_gives_way_to_a_revert_on_another() {
         ));
     }
 }
+
+/// The seconds from two rollbacks at once until both fallbacks run. The models stand for 600 MB, and a kB/s for a MB/s.
+fn two_reverts(disk: &str) -> f64 {
+    let text = format!(
+        "limit = '60m'\nevent = [
+            {{ at = '0s', do = 'publish', version = 2, delta = '20kB' }},
+            {{ at = '0s', do = 'publish', version = 3, delta = '20kB', track = 'sorter' }},
+            {{ at = '1m', do = 'stage', version = 2, percent = 100 }},
+            {{ at = '1m', do = 'stage', version = 3, percent = 100 }},
+            {{ at = '10m', do = 'rollback', version = 2 }},
+            {{ at = '10m', do = 'rollback', version = 3 }},
+        ]\n[fleet]\npositions = ''\nmodel = '600kB'\ndisk = '{disk}'\n[fleet.tracks.sorter]\nmodel = '600kB'"
+    );
+    let chart = Chart::read("name,x,y,group\nshore,0,0,shore\nauk,0.5,0,bay\n".as_bytes()).unwrap();
+    let history = sim::run(&Scenario::parse(&text, chart).unwrap(), sim::Options::default()).unwrap().history;
+    let reverts = history.iter().filter(|it| it.t > 600.0 && matches!(it.event, Happening::Running { .. }));
+    let [_, last] = Vec::from_iter(reverts)[..] else { panic!("each track loads one fallback") };
+    last.t - 600.0
+}
+
+#[test]
+fn two_large_models_revert_together_in_time() {
+    assert!(two_reverts("80kB/s") <= 30.0);
+}
+
+/// A known issue: journal/bugs/3.100-two-large-reverts-at-once.md.
+#[test]
+#[should_panic(expected = "no revert in 30 s")]
+fn even_on_a_disk_that_cannot_read_three_of_them_in_that_time() {
+    assert!(two_reverts("55kB/s") <= 30.0, "no revert in 30 s");
+}

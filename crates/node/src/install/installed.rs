@@ -39,6 +39,7 @@ pub(crate) struct Installed {
     displaced: BTreeSet<ReleaseId>,
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
+    is_the_daemons_own: bool,
     /// The version that a hold is keeping the boat on.
     pub held_on: Option<Version>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
@@ -113,6 +114,7 @@ impl Installed {
     pub fn new(contents: &Contents, kept: usize) -> Self {
         let built = contents.built.iter().map(|release| (key(release), Built::new(release, None))).collect();
         let mut installed = Self { built, unfinished: contents.unfinished.clone(), kept, ..Self::default() };
+        installed.is_the_daemons_own = contents.is_the_daemons_own;
         contents.marks.iter().for_each(|(release, mark)| installed.mark(release, *mark));
         installed
     }
@@ -244,10 +246,19 @@ impl Installed {
         self.set_aside = versions.collect();
     }
 
-    /// Whether the previous live version that loaded here, and is not set aside itself, could run.
+    /// Whether the previous live version that loaded here, and is not set aside itself, could run. The blank model is
+    /// none, and neither is an older program or config, since the return from that needs shore.
     pub fn has_way_back(&self, ledger: &Ledger, from: &Release) -> bool {
         let mut older = self.fallbacks(ledger).filter(|built| built.release.version < from.version);
-        older.find(|built| !self.is_set_aside(&built.release)).is_some_and(Built::is_usable)
+        let previous = older.find(|built| !self.is_set_aside(&built.release));
+        !self.is_the_daemons_own
+            && previous.is_some_and(|it| it.is_usable() && it.release.model != Release::blank().model)
+    }
+
+    /// The version that a boat on this one is stepping back to, if it is.
+    pub fn steps_back_to(&self, ledger: &Ledger, from: &Release) -> Option<Version> {
+        let is_leaving = self.is_set_aside(from) && !ledger.is_rolled_back(from);
+        self.last_known_good(ledger).filter(|&good| is_leaving && good != from).map(|good| good.version)
     }
 
     fn is_set_aside(&self, release: &Release) -> bool {

@@ -96,6 +96,10 @@ impl ShoreHold {
         self.0.as_ref().map_or(Time(0), |taken| taken.ends_at)
     }
 
+    pub fn is_in_force(&self) -> bool {
+        self.0.as_ref().is_some_and(|taken| taken.is_in_force)
+    }
+
     /// The number of the order that reports are to confirm.
     pub fn confirmed(&self) -> Option<u32> {
         let taken = self.0.as_ref().filter(|taken| taken.order.number != STAND_IN)?;

@@ -83,7 +83,7 @@ impl Node {
     /// hold comes too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, track: TrackName, lease: Duration) -> Result<(), Version> {
         self.link.now = now;
-        self.with_track(track, |track, shared| track.hold(now, shared.out, lease))
+        self.with_track(track, |track, shared| track.hold(now, shared.out, shared.ledger, lease))
     }
 
     /// What the driver must save with a hold that has just been granted.

@@ -35,6 +35,10 @@ pub(crate) struct Monitor {
     followed: Vec<(ReleaseId, usize)>,
     /// What the detector ran at the last review.
     loaded: Option<Version>,
+    /// What it last ran in this run of the daemon.
+    last_loaded: Option<Version>,
+    /// No older version loads, so one that the boat has stepped back from may run meanwhile.
+    needs_any_model: bool,
     /// The track was declared with no model, and the boat is still on that.
     has_no_model: bool,
     /// When each group mate was last heard. The table of neighbours forgets a silent boat too soon for that.
@@ -63,6 +67,8 @@ impl Monitor {
             turns: Turns::new(now, saved.waited.clone()),
             followed: Vec::new(),
             loaded: None,
+            last_loaded: None,
+            needs_any_model: false,
             has_no_model: false,
             mates_heard: BoatMap::default(),
             logged: None,
@@ -95,7 +101,7 @@ impl Monitor {
     }
 
     pub fn set_aside(&self) -> impl Iterator<Item = Version> {
-        self.step_back.set_aside().map(Version)
+        self.step_back.set_aside().filter(|_| !self.needs_any_model).map(Version)
     }
 
     fn follow_stages(&mut self, now: Time, ledger: &Ledger) {
@@ -138,9 +144,12 @@ impl Monitor {
             self.step_back.note_load(now, version.0);
         }
         self.loaded = running;
+        self.last_loaded = running.or(self.last_loaded);
         // A model that runs badly is better than none.
-        let oldest_set_aside = self.step_back.set_aside().next();
-        if let Some(version) = oldest_set_aside.filter(|_| activator.refuses_any()) {
+        self.needs_any_model = activator.keeps_refusing();
+        // The detector may only be down, unless it has just run the newer version.
+        let left = self.step_back.set_aside().next().filter(|&it| Some(Version(it)) <= self.last_loaded);
+        if let Some(version) = left.filter(|_| activator.refuses_any()) {
             self.step_back.note_no_way_back(now, version);
         }
         self.log_stepping_back(out);

@@ -58,6 +58,7 @@ pub(crate) struct Track {
     pub search: Search,
     activator: Activator,
     shore_hold: ShoreHold,
+    shores_hold_is_beginning: bool,
     /// While the boat is held: the version that ran when the latest hold began. Each hold saves this in the write that
     /// confirms it.
     pub hold_began_on: Option<Version>,
@@ -115,6 +116,7 @@ impl Track {
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
+            shores_hold_is_beginning: false,
             hold_began_on: ShoreHold::began_on(&contents.hold),
             lost_list: Default::default(),
             retries: Retries::default(),
@@ -202,9 +204,15 @@ impl Track {
 
     /// Holds the track for the length of the `lease`. The error names a version that the detector is already being
     /// given.
-    pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
+    pub fn hold(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        lease: Duration,
+    ) -> Result<(), Version> {
         if !lease.is_zero() {
-            self.activator.halt(out, &mut self.installed)?;
+            self.activator.halt(out, ledger, &mut self.installed)?;
         }
         if self.activator.set_crews_hold(now + lease) <= now && !lease.is_zero() {
             self.begin_hold();
@@ -219,11 +227,15 @@ impl Track {
         if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
             reporter.prompts += 1;
         }
-        if !was_held && shore_hold.ends_at() > link.now {
+        // A new hold begins only once any switch that is under way has ended.
+        self.shores_hold_is_beginning = shore_hold.ends_at() > link.now
+            && (!was_held || self.shores_hold_is_beginning && !shore_hold.is_in_force());
+        if self.shores_hold_is_beginning {
             self.begin_hold();
         }
         let Self { shore_hold, activator, installed, hold_began_on, .. } = self;
-        shore_hold.review(link.now, out, *hold_began_on, |out| activator.halt(out, installed).is_ok());
+        shore_hold
+            .review(link.now, out, *hold_began_on, |out| activator.halt(out, ledger, installed).is_ok());
         activator.set_shores_hold(shore_hold.ends_at());
     }
 

@@ -128,3 +128,17 @@ fn nor_for_orderly_ends_on_a_boat_whose_revert_ended_in_stop() {
     boat.pass(40, only_stops);
     assert!(boat.refused.is_empty());
 }
+
+#[test]
+fn a_command_that_failed_while_the_disk_gave_read_errors_is_tried_again() {
+    for failing in [Hook::Check, Hook::Activate] {
+        let mut boat = Aboard::on(2);
+        boat.deliver(3);
+        let is_slow = |hook, _| (hook != failing).then_some(Answer::Passed);
+        boat.pass_until(is_slow, |boat| boat.is_calling(failing, 3));
+        boat.bench.answer(false);
+        boat.bench.fail_to_read();
+        boat.pass(60, obeys);
+        assert!(boat.says() == Some(3) && boat.refused.is_empty(), "{failing:?}");
+    }
+}

@@ -34,6 +34,7 @@ mod a_rollback_waits_behind_no_record;
 mod a_rolled_back_model_is_off_in_time;
 mod a_search_for_a_model_is_bounded;
 mod a_start_among_witnesses_is_short;
+mod a_step_back_is_kept_to;
 mod a_thiefs_records_cost_bounded_work;
 mod a_version_is_blamed_only_for_its_own_faults;
 mod a_version_is_tried_again;

@@ -13,7 +13,7 @@ use crate::bench::{Bench, FLEET, publish};
 const BOAT: BoatId = BoatId(1);
 
 /// A list that was signed at this `clock`, with the hold that was ordered at `since`, if any.
-fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
+pub fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
     let instructions = hold.into_iter().flat_map(|(since, length_s)| {
         Instruction::for_boats(
             since,
@@ -29,7 +29,7 @@ fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
     }
 }
 
-fn hear(boat: &mut Bench, list: &MissingList) {
+pub fn hear(boat: &mut Bench, list: &MissingList) {
     boat.receive(
         BoatId(3),
         Body::Messages(vec![Message::MissingList(list.sign(&FLEET.rollout_key, &FLEET.trust))]),

@@ -83,7 +83,12 @@ impl Upgrader {
         let (running, kept) = (&briefing.launch.slots, &briefing.slots.kept);
         contents.is_planned_start = briefing.is_planned;
         contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
-        let (mut in_slots, mut built) = (Vec::new(), Vec::new());
+        let built = Vec::from_iter(contents.tracks.iter().flat_map(|it| it.built.clone()));
+        let slots = Vec::from_iter(built.iter().filter_map(slot_of));
+        let mut history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
+        let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
+        let displaced = Vec::from_iter(built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)));
+        let mut in_slots = Vec::new();
         for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
             let known = track.records.iter().filter_map(|record| record.content.release());
             let known = known.filter(|it| !track.built.contains(it)).chain(&track.built);
@@ -91,14 +96,9 @@ impl Upgrader {
                 [running, kept, &briefing.slots.set_aside].iter().any(|slots| among(slots, it))
             };
             in_slots.extend(known.filter(is_in_a_slot).cloned());
-            built.extend_from_slice(&track.built);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
-            start_from(track, release, |release| among(kept, release));
+            start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
-        let slots = Vec::from_iter(built.iter().filter_map(slot_of));
-        let mut history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
-        let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
-        let displaced = built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)).collect();
         let control = history.as_mut().and_then(TrialHistory::take_control);
         let Control { dependants, metrics } =
             control.filter(|_| briefing.launch.trial.is_some()).unwrap_or_default();
@@ -437,7 +437,7 @@ fn start_from(track: &mut Contents, running: Release, is_kept: impl Fn(&Release)
     track.detector_may_have.clear();
     if track.built.contains(&running) {
         track.marks.push((running.clone(), Mark::Loaded));
-        // The launcher may yet return to a newer slot that it has kept, so the node must not clear that away.
+        // The launcher may yet return to a newer slot that it has kept or displaced, so the node must not clear that away.
         let newer = track.built.iter().filter(|it| it.version > running.version && is_kept(it));
         track.marks.extend(newer.map(|release| (release.clone(), Mark::PassedOver(0))));
         track.detector_may_have.push(running);

@@ -160,6 +160,56 @@ fn from_a_config_with_which_it_reaches_shore_and_not_the_boat_behind_it() {
     assert_eq!(harbour.events("auk", "went_back")[0]["reason"], "the boat relayed nothing");
 }
 
+/// Whether auk keeps a config after one trial, with two boats behind it. The config has it send to `neighbours`.
+fn keeps_with_two_behind(neighbours: &[&str], coot_sails_away: bool) -> bool {
+    let boats = ["auk", "brant", "coot"];
+    let harbour = Harbour::upgradable(&boats);
+    let list = |names: &[&str]| Vec::from_iter(names.iter().map(|it| harbour.address(it).to_string()));
+    for (boat, near) in [("auk", &["shore", "brant", "coot"][..]), ("brant", &["auk"]), ("coot", &["auk"])] {
+        let radio =
+            format!("kind = 'links'\nbind = '{}'\nneighbours = {:?}", harbour.address(boat), list(near));
+        harbour.configure_radio(boat, &radio);
+    }
+    let config = format!("radio.neighbours = {:?}", list(neighbours));
+    let mut harbour = harbour.launch(&boats);
+    for boat in ["brant", "coot"] {
+        harbour.ok(&format!("hold 1h --track {CONFIG} --config {boat}/driftnet.toml"));
+    }
+    harbour.publish_config(2, &config);
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_for("auk", "switching", 2);
+    if coot_sails_away {
+        harbour.stop("coot", Signal::TERM);
+    }
+    let went_back = || harbour.read("auk/log").contains("went_back");
+    harbour.wait_until("the trial ends", || went_back() || harbour.status_on("auk", CONFIG)["running"] == 2);
+    !went_back()
+}
+
+/// A known issue: journal/bugs/4.44-a-trial-passes-a-boat-that-does-not-relay.md.
+#[test]
+#[should_panic(expected = "it kept a config that cuts off a boat")]
+fn or_only_one_of_two_boats_behind_it() {
+    assert!(!keeps_with_two_behind(&["shore", "brant"], false), "it kept a config that cuts off a boat");
+}
+
+#[test]
+fn but_not_because_one_of_them_sails_away() {
+    assert!(keeps_with_two_behind(&["shore", "brant", "coot"], true));
+}
+
+#[test]
+fn nor_to_test_the_old_config_since_the_return_would_need_shore() {
+    let harbour = Harbour::launched(&["auk"]);
+    harbour.publish_config(2, "[detector]\nhealth = 'echo >> samples; test ! -e down && echo 0.9'");
+    harbour.at_shore(&format!("stage 2 --percent 100 --soak 30s --step-back --track {CONFIG}"));
+    harbour.wait_on("auk", CONFIG, 2);
+    harbour.assert_a_fall_brings_no_step_back(|| {
+        harbour.signal("shore", Signal::KILL);
+        fs::write(harbour.path("auk/down"), "").unwrap();
+    });
+}
+
 #[test]
 fn from_a_config_that_breaks_one_of_the_detectors_commands() {
     let cases = [

@@ -18,6 +18,10 @@ const FAILING: &str = "[detector]\nactivate = 'touch tried; exit 1'\nstop = 'tru
 fn having_kept(configs: &[&str]) -> Harbour {
     let harbour = Harbour::upgradable(&["auk"]);
     harbour.configure("auk", "");
+    keeping(harbour, configs)
+}
+
+fn keeping(harbour: Harbour, configs: &[&str]) -> Harbour {
     let harbour = harbour.launch(&["auk"]);
     for (version, config) in (2..).zip(configs) {
         harbour.publish_config(version, config);
@@ -102,5 +106,22 @@ fn a_sisters_data_folder_is_no_reset() {
     harbour.wait_on("auk", "default", 1);
     let slots: Slots = serde_json::from_str(&harbour.read("auk/second/slots.json")).unwrap();
     assert_eq!(slots.kept.len(), 1);
+    harbour.wait_on("auk", CONFIG, 2);
+}
+
+#[test]
+fn a_look_back_keeps_a_good_config_that_the_launcher_has_dropped() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", "[upgrade]\nlook_back_after = '1m'");
+    let mut harbour = keeping(harbour, &[NO_COMMANDS, &commands_of("third"), &commands_of("fourth")]);
+    harbour.at_shore(&format!("rollback 4 --track {CONFIG}"));
+    harbour.wait_on("auk", CONFIG, 3);
+    harbour.stop("shore", Signal::TERM);
+    harbour.wait_on("auk", CONFIG, 1);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    harbour.stop("auk", Signal::TERM);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", CONFIG, 3);
+    harbour.run(&format!("rollback 3 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
     harbour.wait_on("auk", CONFIG, 2);
 }

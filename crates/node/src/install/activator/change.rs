@@ -212,10 +212,21 @@ impl Activator {
         if self.verifying.is_empty() {
             if !matches!(error, JobError::Disk(error) if error.kind() == ErrorKind::Interrupted) {
                 out.disk_error(error);
+                self.blame_the_disk();
             }
             self.verify_again_at = now + VERIFY_RETRY;
             self.standby = None;
         }
+    }
+
+    /// A command that has just failed may have met the same read errors. So a `check` is run again, and a failed
+    /// `activate` has no control.
+    fn blame_the_disk(&mut self) {
+        let Some(change) = &mut self.change else { return };
+        if change.step == (Step::VerifyAgain { passed: false }) {
+            change.step = Step::Verify;
+        }
+        self.is_unreachable |= !change.forward && self.detector.confirmed().is_none();
     }
 
     pub fn handle_verified(

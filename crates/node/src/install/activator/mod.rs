@@ -63,7 +63,7 @@ pub(crate) struct Activator {
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
     /// broken, so its refusal of a new version does not count against that version.
     refuses: Option<Version>,
-    /// The `activate` of such a version could not be run, and nothing has loaded since.
+    /// Such a version could not be read, or its `activate` could not be run, and nothing has loaded since.
     is_unreachable: bool,
     /// A revert has fallen past some version, and is not over until that version has had one more try.
     owes_a_try: bool,
@@ -149,12 +149,19 @@ impl Activator {
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
     /// failed or was cut short, the detector must be back on the old version. It never left that if only the swap failed.
-    pub fn halt(&mut self, out: &mut Outputs, installed: &mut Installed) -> Result<(), Version> {
+    /// A step back that has been decided must run its course too.
+    pub fn halt(
+        &mut self,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        installed: &mut Installed,
+    ) -> Result<(), Version> {
         let is_back = self.running().is_some() && self.load_state >= LoadState::Unmarked;
         let unconfirmed =
             self.unconfirmed(installed).next().filter(|_| !is_back).map(|release| release.version);
         let returning = self.returns_to.filter(|_| self.chosen.is_none());
-        if let Some(version) = unconfirmed.or(returning) {
+        let stepping_back = self.chosen.as_ref().and_then(|chosen| installed.steps_back_to(ledger, chosen));
+        if let Some(version) = unconfirmed.or(returning).or(stepping_back) {
             return Err(version);
         }
         if let Some(change) = self.change.as_ref().filter(|change| change.forward) {

@@ -8,6 +8,8 @@ use driftnet_release::Release;
 use super::{Activator, Installed, Step, Stop};
 use crate::ledger::Ledger;
 
+const LASTING_FAILURES: u32 = 5;
+
 impl Activator {
     /// What the detector has confirmed, from the end of the change that brought it.
     pub fn running(&self) -> Option<&Release> {
@@ -37,6 +39,11 @@ impl Activator {
     /// Whether the detector has refused a version that it once ran, and loaded nothing since.
     pub fn refuses_any(&self) -> bool {
         self.refuses.is_some()
+    }
+
+    /// Whether it has gone on refusing for over a minute, which is longer than a detector takes to come up.
+    pub fn keeps_refusing(&self) -> bool {
+        self.refuses_any() && self.waits.failures >= LASTING_FAILURES
     }
 
     /// Whether the detector has failed to load a version that it once ran, for whatever reason, and loaded nothing since.
