@@ -315,7 +315,7 @@ fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
     wait_held_on(1);
 }
 
-/// Brant's data folder is replaced with a copy of auk's. Only auk and shore run afterwards.
+/// Brant's data folder is replaced with a copy of auk's. Brant is left off.
 fn copy_the_data_folder(harbour: &mut Harbour) {
     ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
     fs::remove_dir_all(harbour.path("brant/data")).unwrap();

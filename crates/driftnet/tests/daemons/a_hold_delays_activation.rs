@@ -244,8 +244,8 @@ fn the_lease_alone_keeps_a_boat_on_the_fallback_that_it_was_held_on() {
     });
     ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
     harbour.copy("auk/second", "auk/stale");
-    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
-    fs::create_dir(harbour.path("auk/data")).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data/current").canonicalize().unwrap()).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data/chunks")).unwrap();
     harbour.start("auk");
     harbour.wait_running("auk", 1);
     harbour.ok(&format!("hold 1h {AUK}"));

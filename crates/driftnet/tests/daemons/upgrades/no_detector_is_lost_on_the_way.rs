@@ -146,6 +146,7 @@ fn an_inherited_activate_that_takes_the_boat_down_gives_way_to_the_boats_own() {
 fn or_waits_until_the_boat_has_taken_a_better_config() {
     let mut harbour = taken_down_by_activate("");
     harbour.start("shore");
+    harbour.at_shore(&format!("rollback 2 --track {CONFIG}"));
     harbour.publish_config(3, SERVICE);
     harbour.stage_on(CONFIG, 3);
     harbour
