@@ -8,12 +8,12 @@ stayed live, and it did not warn that no other station had the rollback.
 **Cause.** The commands took "in force, but not synced" for a failure, and ended before they had said what the order does.
 That answer had been rare until one failed place was enough for it.
 
-**Fix.** `rollback`, `stage` and every order of `rollout` print their result and their warnings, and then exit with 6. With
+**Fix.** `rollback`, `stage`, `import` and every order of `rollout` print their result and their warnings, and then exit with 6. With
 `--wait`, such an order is not waited for.
 
-**Test.** `one_that_exits_6_gives_all_its_warnings`.
+**Test.** `one_that_exits_6_gives_all_its_warnings`, `so_does_an_import`.
 
 **Cost.** A rollback that exits with 6 waits as long for a neighbour as one that exits with 0.
 
-**What is left.** By reading, `import` still drops its warnings when it exits with 6, and the API's 507 carries no warning.
+**What is left.** The API's 507 carries no warning.
 `stage` and `rollout` take their facts from a status, so they give only the error if shore does not answer that.

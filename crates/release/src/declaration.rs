@@ -223,6 +223,16 @@ impl Trust {
         self.declared.iter().any(|known| known.replaces(declared))
     }
 
+    /// A declaration that `merged` has lost, though it has no later one about the same label. One folder never signs such a pair.
+    pub fn declaration_lost_in(&self, merged: &Self) -> Option<&Subject> {
+        let stands = |old: &Declared| {
+            let follows =
+                |new: &Declared| new.replaces(old) && new.declaration.serial > old.declaration.serial;
+            merged.declared.iter().any(|new| new.id == old.id || follows(new))
+        };
+        self.declared.iter().find(|it| !stands(it)).map(|it| &it.declaration.subject)
+    }
+
     /// The key that signs the track's next release.
     pub fn release_key(&self, track: TrackName) -> Option<Public<role::Release>> {
         self.release_keys(track, self.epoch()).last()

@@ -54,7 +54,7 @@ impl Import {
     fn import(&self) -> Result<()> {
         let station = self.station.client()?;
         let before = station.outlines()?;
-        let (epoch, from_the_root) = (before.trust().epoch(), roots_records(&before));
+        let (trust, from_the_root) = (before.trust().clone(), roots_records(&before));
         let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
         let known: Vec<_> = before.releases().cloned().collect();
         let file = rereadable(&self.file)?;
@@ -80,7 +80,10 @@ impl Import {
         if !is_from_a_station && !self.withdraw_unnamed {
             ensure_only_the_named_go(&known, &withdrawn, after.trust())?;
         }
-        let rotates = after.trust().epoch() != epoch;
+        if !is_from_a_station && !has_deltas {
+            ensure_one_folder_signed(&file, &trust, after.trust())?;
+        }
+        let rotates = after.trust().epoch() != trust.epoch();
         if rotates && !is_from_a_station {
             ensure_shore_can_sign(&station.about()?, &after)?;
         }
@@ -89,7 +92,14 @@ impl Import {
             Self::ensure_stages_stand(&file, &station, fleet)?;
         }
         let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);
-        if roots_records(&after) == from_the_root { station.submit(bundle) } else { station.amend(bundle) }?;
+        let synced = if roots_records(&after) == from_the_root {
+            station.submit(bundle)
+        } else {
+            station.amend(bundle)
+        };
+        if synced.as_ref().is_err_and(|error| !Client::is_unsynced(error)) {
+            return synced;
+        }
         if let Some(release) =
             published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))
         {
@@ -105,7 +115,7 @@ impl Import {
         }
         let boat = station.every_status().into_iter().flatten().filter(|it| it.fleet.is_none() && has_deltas);
         boat.for_each(|track| warn_of_a_gap(&track.status));
-        Ok(())
+        synced
     }
 
     /// Checks only the stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
@@ -158,6 +168,23 @@ impl Import {
 
 fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {
     ledgers.main().roots_records().into_iter().map(|record| record.id).collect()
+}
+
+/// Two copies of the fleet's folder number their declarations alike, and a station keeps only one of each such pair.
+/// A file with a new amendment is never refused for that, since it may answer a theft.
+fn ensure_one_folder_signed(file: &File, before: &Trust, after: &Trust) -> Result<()> {
+    if after.changes().count() > before.changes().count() {
+        return Ok(());
+    }
+    let founded = Ledgers::new(Trust::from_bytes(before.bytes().clone())?);
+    let folder = open(rewound(file)?, Some(&founded))?.merge_into(Some(founded))?;
+    match [before, folder.trust()].into_iter().find_map(|it| it.declaration_lost_in(after)) {
+        Some(lost) => bail!(
+            "it comes from an old copy of the fleet's folder, and this change would be lost: {lost}; make your change \
+             again in the newest copy"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// If a rotation names releases to withdraw, `--withdraw` was given for those, and says nothing about any other.

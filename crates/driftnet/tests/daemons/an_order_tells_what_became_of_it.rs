@@ -38,6 +38,17 @@ fn one_that_exits_6_gives_all_its_warnings() {
 }
 
 #[test]
+fn so_does_an_import() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate release --withdraw 2 --fleet fleet --records records");
+    let _failing = disk.fault(Calls::CHANGE, "shore/second", EIO);
+    assert!(unsynced(&harbour, "import fleet/amendments --withdraw").contains("has withdrawn version 2"));
+}
+
+#[test]
 fn a_rollback_that_a_full_second_place_takes_after_a_restart_exits_0() {
     let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
     harbour.start("shore");

@@ -1,6 +1,8 @@
-//! The commands that run with the root key, on a disk that fails.
+//! The commands that run with the root key, on a disk that fails or in an old copy of the folder.
 
 use std::{fs, time::Duration};
+
+use rustix::process::Signal;
 
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
@@ -109,4 +111,56 @@ fn an_enrolment_by_count_asks_to_be_repeated_only_if_that_adds_no_more_boats() {
         }
         assert_eq!(fs::read_dir(harbour.path("boats")).unwrap().count(), 2, "sync {nth}");
     }
+}
+
+/// Shore has imported what `since` made of `fleet/`, and `old/` is a copy from before that.
+fn with_an_old_copy(since: &str) -> Harbour {
+    let mut harbour = Harbour::new(&["auk", "brant", "coot"]);
+    harbour.start("shore");
+    harbour.copy("fleet", "old");
+    harbour.at_shore("export records --records-only");
+    harbour.ok(&format!("{since} --fleet fleet"));
+    harbour.at_shore("import fleet/amendments");
+    harbour
+}
+
+#[test]
+fn what_an_old_copy_signs_is_refused_if_it_would_be_lost_or_undo_a_change() {
+    for (since, late) in [
+        ("revoke auk", "revoke brant"),
+        ("label auk --add north", "label brant --add north"),
+        ("rotate release --records records", "label brant --add north"),
+    ] {
+        let harbour = with_an_old_copy(since);
+        harbour.ok(&format!("{late} --fleet old"));
+        harbour.refused("import old/amendments --config shore/driftnet.toml", &["old copy"]);
+    }
+}
+
+#[test]
+fn an_earlier_file_can_be_imported_again_and_an_old_copy_can_still_revoke() {
+    let harbour = with_an_old_copy("label auk --add north");
+    harbour.copy("fleet/amendments", "earlier");
+    harbour.ok("label brant --add north --fleet fleet");
+    for file in ["fleet/amendments", "earlier", "fleet/amendments"] {
+        harbour.at_shore(&format!("import {file}"));
+    }
+    harbour.ok("label coot --add north --fleet old");
+    harbour.ok("revoke coot --fleet old");
+    harbour.at_shore("import old/amendments");
+    assert_eq!(harbour.status("shore")["fleet"]["boats"].as_array().unwrap().len(), 2);
+}
+
+/// A limit: journal/bugs/12.40.
+#[test]
+#[should_panic(expected = "the boat takes shore's records")]
+fn an_old_copy_splits_off_no_boat_that_has_missed_the_newer_amendment() {
+    let mut harbour = with_an_old_copy("revoke auk");
+    harbour.at_shore("export later --records-only");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("coot");
+    harbour.ok("revoke brant --fleet old");
+    harbour.run("import old/amendments --config coot/driftnet.toml");
+    let import = harbour.run("import later --config coot/driftnet.toml");
+    assert!(import.status.success(), "the boat takes shore's records");
 }
