@@ -5,12 +5,12 @@ import time
 from harness.commands import must, office, publish, stage_for_all
 from harness.daemons import start, stop
 from harness.detectors import SCORED_BY_MODEL
-from harness.fleets import GATEWAY, TAKES_GATEWAYS, certify, configure, fleet, lose_shore, restore_shore
+from harness.fleets import configure, fleet, lose_shore
 from harness.models import model
 from harness.network import out_of_range
-from harness.outcome import demand, slow, until
-from harness.setting import CONTROL, FLEET, TOP
-from harness.status import running, status
+from harness.outcome import demand, until
+from harness.setting import CONTROL, FLEET
+from harness.status import status
 
 
 def test_a_new_shore_drops_a_boat_that_lost_its_label():
@@ -48,29 +48,3 @@ def test_a_new_shore_drops_a_boat_that_lost_its_label():
     assert until(lambda: runs().get("auk") == 1 and "auk" not in unreverted(), 60), "auk did not revert"
     assert status("tern", *track)["running"] == 2, "tern was not cut off"
     demand("tern" in unreverted(), unreverted() or "no boat is listed")
-
-
-@slow
-def test_a_restored_shore_fetches_no_release_from_a_gateway():
-    """A restored shore whose only link is a gateway must fetch a release that is newer than its backup.
-
-    In the control the gateway is in radio range too."""
-
-    def percent_held():
-        later = (it for it in status()["releases"] if it["version"] == 2)
-        return next((100 * it["held_bytes"] // it["delta_bytes"] for it in later), None)
-
-    fleet("auk", aboard=SCORED_BY_MODEL + GATEWAY, ashore=TAKES_GATEWAYS, started=False)
-    certify("shore", "auk")
-    start("shore", "auk")
-    must("backup", TOP / "backup")
-    publish(model("v2"), "--yes")
-    stage_for_all(2)
-    assert until(lambda: running("auk") == 2, 120), "auk did not take version 2"
-    if not CONTROL:
-        out_of_range("shore")
-    restore_shore(TOP / "backup")
-    start("shore")
-    assert until(lambda: percent_held() is not None, 120), "shore did not hear of version 2"
-    until(lambda: percent_held() == 100, 120, 1)
-    demand(percent_held() == 100, f"shore holds {percent_held()}% of version 2")

@@ -7,7 +7,6 @@ use rustix::process::Signal;
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::Harbour,
-    several_shores_share_one_log::etcd_address,
 };
 
 /// Returns all that the command said.
@@ -65,29 +64,4 @@ fn a_rollback_that_a_full_second_place_takes_after_a_restart_exits_0() {
     fs::create_dir(harbour.path("shore/data")).unwrap();
     harbour.start("shore");
     assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
-}
-
-/// An open bug: journal/bugs/16.28.
-#[test]
-#[should_panic(expected = "the gateway has it")]
-fn a_rollback_that_only_a_gateway_took_is_not_called_unheard() {
-    let mut harbour = Harbour::new(&["auk"]);
-    let (shore, bind, nobody) =
-        (harbour.address("shore"), etcd_address(&harbour, 2), etcd_address(&harbour, 3));
-    harbour.ok("certify --fleet fleet shore --out shore/identity");
-    harbour.ok("certify --fleet fleet auk --out auk/identity");
-    harbour.configure("shore", &format!("[backhaul]\nlisten = '{shore}'"));
-    harbour.configure_radio(
-        "auk",
-        &format!(
-            "kind = 'links'\nbind = '{bind}'\nneighbours = ['{nobody}']\n[backhaul]\nshores = ['{shore}']"
-        ),
-    );
-    harbour.start("shore");
-    harbour.start("auk");
-    harbour.publish(2);
-    harbour.wait_for("auk", "heard_release", 2);
-    let warnings = harbour.warnings("rollback 2 --config shore/driftnet.toml");
-    harbour.wait_for("auk", "heard_rollback", 2);
-    assert!(!warnings.contains("no other station"), "the gateway has it");
 }

@@ -61,6 +61,7 @@ mod rollouts_run_themselves;
 mod root_locks_no_daemon_out;
 mod several_shores_refuse_an_outdated_upload;
 mod several_shores_share_one_log;
+mod shore_hears_only_a_gateway;
 mod shore_keeps_spare_copies;
 mod shore_says_why_a_boat_is_stuck;
 mod silence_is_no_all_clear;

@@ -206,10 +206,14 @@ impl Exchange {
             let left = self.downloads.get(&name).map_or(usize::MAX, Download::left);
             (left, self.peers.values().filter(|it| it.has(name)).count())
         });
-        // A gateway's link is slow or dear, so no station pulls from one.
-        for (&id, peer) in self.peers.iter_mut().filter(|(id, _)| id.is_shore()) {
+        // A gateway's link is slow or dear, so it is asked only for what no shore has.
+        let is_ashore =
+            |name: &ChunkName| self.peers.iter().any(|(id, peer)| id.is_shore() && peer.has(*name));
+        let ashore: BTreeSet<_> = lacking.iter().copied().filter(is_ashore).collect();
+        for (&id, peer) in &mut self.peers {
+            let may_ask = |name| id.is_shore() || !ashore.contains(&name);
             while peer.has_room()
-                && let Some(at) = lacking.iter().position(|&name| peer.has(name))
+                && let Some(at) = lacking.iter().position(|&name| peer.has(name) && may_ask(name))
             {
                 if peer.asked.is_empty() {
                     peer.busy_at = now;

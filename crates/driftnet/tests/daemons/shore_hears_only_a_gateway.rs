@@ -1,0 +1,53 @@
+//! A shore with no boat in radio range works through its gateways.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::{harbour::Harbour, several_shores_share_one_log::etcd_address};
+
+fn shore_and_gateway() -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    let (shore, bind, nobody) =
+        (harbour.address("shore"), etcd_address(&harbour, 2), etcd_address(&harbour, 3));
+    harbour.ok("certify --fleet fleet shore --out shore/identity");
+    harbour.ok("certify --fleet fleet auk --out auk/identity");
+    harbour.configure("shore", &format!("[backhaul]\nlisten = '{shore}'"));
+    harbour.configure_radio(
+        "auk",
+        &format!(
+            "kind = 'links'\nbind = '{bind}'\nneighbours = ['{nobody}']\n[backhaul]\nshores = ['{shore}']"
+        ),
+    );
+    harbour.start("shore");
+    harbour.start("auk");
+    harbour
+}
+
+#[test]
+fn a_restored_shore_fetches_a_later_release_from_it() {
+    let mut harbour = shore_and_gateway();
+    harbour.at_shore("backup copy");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    harbour.wait_until("shore has built version 2", || {
+        let newest = &harbour.status("shore")["releases"][0];
+        newest["version"] == 2 && newest["built"] == true
+    });
+}
+
+/// An open bug: journal/bugs/16.28.
+#[test]
+#[should_panic(expected = "the gateway has it")]
+fn a_rollback_that_only_a_gateway_took_is_not_called_unheard() {
+    let harbour = shore_and_gateway();
+    harbour.publish(2);
+    harbour.wait_for("auk", "heard_release", 2);
+    let warnings = harbour.warnings("rollback 2 --config shore/driftnet.toml");
+    harbour.wait_for("auk", "heard_rollback", 2);
+    assert!(!warnings.contains("no other station"), "the gateway has it");
+}
