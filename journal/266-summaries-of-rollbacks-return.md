@@ -20,6 +20,7 @@ Only the last was built.
 
 - A station passes a summary on only if it holds every rollback in it. A thief's therefore stops at the thief's
   neighbours, and shore needs no alert for a fleet that reverts with no record.
+  [358](358-a-summary-spreads-as-a-rollback-does.md) has since changed that.
 - Shore signs none for a fleet's first rollback, which hellos carry themselves. It signs ten seconds after a rollback, so
   that the two never compete for the signer.
 - A rotation of the rollout key still ends a summary. A mute boat whose only proof that was may run the version until it

@@ -19,8 +19,12 @@ Each of these made its expected failure pass.
 | A reboot forgets a rollback that neither place could save. | Nothing that outlasts the power has been written, so the boat is as one that never heard it. |
 | With both places lost, `recover` passes a rolled-back version beside shore. | The disks are those of a boat that never heard it. Only a `recover` that runs the radio could differ, and the daemon is that. |
 | A model that is corrupted as it loads is run for seconds. | The detector reads the file after any check of ours. Only fs-verity or a sealed copy in memory closes that gap. |
-| Two reverts of 600 MB at once are late at 55 MB/s. It has no expected failure of its own. | Both must be verified and loaded. Even three of those four readings take 33 s. |
+| Two reverts of 600 MB at once are late at 55 MB/s. | Both must be verified and loaded. Even three of those four readings take 33 s. |
 | An old or doubly damaged data folder makes a boat step back, or run the factory version while it fetches its own. | The newer bytes are not aboard, so the other choice is no model. A whole model in the second place would mend it, at 600 MB on every boat's card. |
 | On a read-only disk, `current` cannot leave a rolled-back model. | An unprivileged daemon cannot mount over it. It would have to lead through a link in memory, which the packaged `guard` and `recover` of 0.2.0 take for a missing model, and which is gone at each boot. |
 
-The last two rows and the third are choices, and no proofs.
+The fifth row is a choice. The others, and the three attempts above, have since been shown to be limits: see
+[1.9](bugs/1.9-corrupted-as-it-loads.md), [1.10](bugs/1.10-a-restart-forgets-an-unsaved-rollback.md),
+[1.11](bugs/1.11-the-guard-passes-before-the-daemon-has-listened.md), [1.12](bugs/1.12-what-a-restart-cannot-know.md),
+[1.100](bugs/1.100-three-crashes-in-a-revert.md), [1.101](bugs/1.101-current-on-a-read-only-disk.md),
+[3.100](bugs/3.100-two-large-reverts-at-once.md) and [3.101](bugs/3.101-a-long-check-delays-the-fallback.md).

@@ -29,5 +29,5 @@ A revert that falls past a version gives it one more try under a hold, and a rev
 Both belong to the rollback, which overrides the hold.
 
 Only the second place can send a restarted boat back to the version. A boat that restarts on a fallback without that
-place is held on the fallback. The place can be out of date, so the data folder keeps the version that the latest hold
+place is held on the fallback. The place can be out of date, so each hold's own file keeps the version that it
 began on, as a cap (bug 2.86).

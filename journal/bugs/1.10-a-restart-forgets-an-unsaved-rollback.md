@@ -8,4 +8,8 @@
 
 **Test.** `a_rollback_that_neither_place_takes_outlasts_the_daemon`, with writes that fail and writes that hang. `both_places_read_only_on_a_boat_that_is_alone` is still expected to fail: the simulator has no such memory, so its restart stands for a reboot.
 
-**Cost.** One small file in memory for each rollback, for as long as its save takes. A reboot still loses it. So may systemd's `RemoveIPC`, once no unit of that user is active; that was not tried.
+**Cost.** One small file in memory for each rollback, for as long as its save takes.
+
+**The package undid this.** Its units had `RemoveIPC=yes`, with which systemd empties `/dev/shm` of a user's files whenever that user's last unit stops, even to restart. The setting is gone, and the package's test restarts the boat beside such a file. A boat at sea gains this only with the new package.
+
+**A reboot is a limit.** Take one boat that heard the rollback while no disk took a write, and one that was in a fleet with no rollback. After a reboot out of range, every bit aboard the two is the same. Promise 3 has the second load the version, so the first does too.

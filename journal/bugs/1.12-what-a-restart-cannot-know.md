@@ -1,9 +1,13 @@
-# 1.12: what a restarted daemon cannot know of its detector (open)
+# 1.12: a restart before a load is confirmed makes a boat step back
 
-A review of the known bugs held that [a record of the detectors](../260-the-record-of-the-detectors.md) would end these. It does not. [320](../320-fixes-that-cost-more-than-their-bugs.md) has the later attempts, and [1.13](1.13-a-restart-in-a-revert-stops-the-fallback.md) the one that worked.
+This is a limit. [1.100](1.100-three-crashes-in-a-revert.md) and [1.101](1.101-current-on-a-read-only-disk.md) were once listed here too.
 
-| What goes wrong | Why it stays | Expected to fail |
-|---|---|---|
-| A restart after a load, but before its confirmation, loads the older version first. | The disks look the same if the new version is what ended the daemon, and promise 3 then asks for the last-known-good. | `a_restart_before_a_load_is_confirmed_costs_no_step_back` |
-| After three crashes in a revert, the fallback loads with no listening. | A daemon that never lasts through the wait would otherwise never have a model (Z33). | `a_daemon_that_keeps_crashing_in_a_revert_still_listens_before_it_loads` |
-| On a read-only disk, `current` cannot leave a rolled-back model. A detector with no `activate_folder` is stopped, and one that restarts with no `guard` runs that model again. | `current` would have to lead through a link in memory. The packaged `guard`, `recover` and daemon of a boat at sea know only a link into `versions/`, and a container that mounts `data/` could not follow it. | `a_boat_reverts_in_time_on_a_read_only_disk_with_a_detector_that_loads_only_current`, `or_restarts_with_no_guard_on_a_current_that_cannot_move` |
+**Found by** the swarm.
+
+**Seen.** The detector had loaded a new version, and the daemon was killed before it heard so. The next daemon loaded the older version first. On seed 3700000150, a daemon that was frozen for 67 s at that moment, during the revert of the older version, fell to the one before that.
+
+**Why no boat can do better.** Take one boat that lost its power during `activate`, and one that the new version took down, or whose `activate` it hung. Neither daemon has had an answer, so their disks are the same. Promise 3 has the second start on its last-known-good, so the first does too. Both then try the new version again.
+
+**What was tried.** Going on with the move passed the test below, and broke that promise. See [320](../320-fixes-that-cost-more-than-their-bugs.md).
+
+**Expected to fail.** `a_restart_before_a_load_is_confirmed_costs_no_step_back` and `a_pause_in_a_revert_before_a_newer_load_is_confirmed_costs_no_step_back`.

@@ -6,8 +6,10 @@
 
 **Cause.** The record of the detectors did not know which release had brought its commands.
 
-**Fix.** It keeps that release's manifest, and a start drops the commands if that is withdrawn.
+**Fix.** It keeps that release's manifest, and drops the commands once that is withdrawn. The first fix did so only at a start. But an operator rolls a thief's config back first, and rotates afterwards, when nothing restarts the daemon. So one function now says which commands are in force, and the daemon asks it after every event. A change loads the model again.
 
-**Tests.** `the_commands_of_a_withdrawn_config_are_not_inherited`.
+**Tests.** `the_commands_of_a_withdrawn_config_are_not_inherited` and `a_withdrawal_ends_inherited_commands_with_no_restart`.
 
-**Cost.** A few kilobytes. A plain rollback still leaves the commands in use, as [260](../260-the-record-of-the-detectors.md) chose. A thief whose command has run could also have changed the record itself.
+**Cost.** A few kilobytes. A thief whose command has run could also have changed the record itself.
+
+**Why a plain rollback leaves them in use.** That happens only if the older config has no `activate`. They are then the boat's only way to revert the detector that they loaded, which promise 2 needs. See [260](../260-the-record-of-the-detectors.md).

@@ -14,3 +14,4 @@
 
 **What is left.** A boat that has lost its deltas too, or its whole data folder, runs the factory version while it
 fetches them.
+That is [2.13](2.13-what-is-left-open.md), whose expected failures show it.

@@ -12,4 +12,4 @@
 
 **Cost.** A boat that a thief's summary sent back stays there until the next release.
 
-**What is left.** Such a boat does not pass the summary on, as [266](../266-summaries-of-rollbacks-return.md) chose. Its neighbours learn of the rollback only when one of them hears an informed station.
+**A second fault, in the same story.** That boat did not pass the summary on, so its neighbours went on running the version. It does now, and shore signs any rollback that it has only from a summary. [358](../358-a-summary-spreads-as-a-rollback-does.md) has the reasons. The tests are `a_boat_that_has_only_a_summary_passes_it_on_even_after_a_restart` and `shore_records_a_summarys_rollback`. On four real daemons, the boat behind then reverted too.

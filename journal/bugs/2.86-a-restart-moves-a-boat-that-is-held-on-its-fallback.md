@@ -6,10 +6,10 @@
 
 **Cause.** Only the second place saved the hold's version, and only at the next review. Until that write had succeeded, the place named the earlier hold's version, and a restart believed it.
 
-**Fix.** A hold that begins has its version saved in the data folder at once. That caps whatever the second place names, and is dropped when the last hold ends. It follows the other fields of `measurements`, where 0.2.0 ignores it. We chose that over the crew's lease, since shore's holds need it too, and over a mark on the lost version, which may have no folder.
+**Fix.** Each hold saves the version that it began on, in the very write that confirms it: the crew's lease, or the file of shore's hold. That caps whatever the second place names. Version 0.2.0 ignores both additions.
 
-**Test.** `the_hold_that_began_last_names_the_version_though_the_second_place_missed_it`.
+**A fix that fell short.** The first one saved the version in `measurements`. No confirmation waited for that write, so a power cut just after `hold` still lost it.
 
-**What is left.** `hold` waits for its lease to be synced. It does not wait for this write, which is queued before the lease's and runs on another thread. So the boat still returns to the earlier hold's version if it restarts before either place has saved the new one: both are full, or this write is the slower one and the power fails at once. `or_though_both_places_missed_it` is an expected failure.
+**Tests.** `the_hold_that_began_last_names_the_version_though_the_second_place_missed_it`, `or_though_both_places_missed_it`, `a_confirmed_hold_names_its_version_though_no_other_write_has_ended` and `the_lease_alone_keeps_a_boat_on_the_fallback_that_it_was_held_on`.
 
-**Cost.** One more write of `measurements` when a hold begins, and one when it ends.
+**Cost.** A few bytes in each file.

@@ -8,8 +8,15 @@
 
 **Fix.** Only those that load and stop the detector are ever taken from the record.
 
-**Tests.** `a_config_that_is_set_aside_runs_no_health_and_no_command_once_it_is_rolled_back`.
+That left an `activate` which takes the boat down. If the boat's own file had none, even the config's rollback did not end it, and no run lasted until the trial of a better config. The record now counts each run that begins its first load with inherited commands, and does not outlive it. After three in a row:
 
-**Cost.** A look back runs the older `health`.
+| The boat's config | What the boat does |
+|---|---|
+| Has an `activate` of its own | It runs the inherited `stop` once, and then uses its own commands. Those may control nothing, so without that `stop` they could confirm a revert that never happened. |
+| Has none | It puts `activate` off for two minutes after each start, and twice as long after each further failure. Meanwhile it relays, reports, runs `stop` if need be, and can try another config. |
 
-**What is left.** If it is `activate` that takes the boat down, it goes on doing so until the config is rolled back. The older `activate` may control nothing, and would then confirm reverts that never happen.
+**Not taken.** To count short runs would also catch a detector that takes the boat down after `activate` has returned. But so would a bad battery, and the boat would then lose its only working commands. That case stays open, with no test of its own.
+
+**Tests.** `a_config_that_is_set_aside_runs_no_health_and_no_command_once_it_is_rolled_back`, `an_inherited_activate_that_takes_the_boat_down_gives_way_to_the_boats_own` and `or_waits_until_the_boat_has_taken_a_better_config`.
+
+**Cost.** A look back runs the older `health`. A first load with inherited commands waits up to 0.5 s for the count to be saved. Three power cuts in a row, each during that load, are taken for the command's fault.

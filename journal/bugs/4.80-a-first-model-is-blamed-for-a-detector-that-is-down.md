@@ -8,7 +8,9 @@
 
 **Fix.** `Retries` takes the blank model for no control. The version gets six more tries, over ten and a half minutes, and is blamed after the last. The usual three would cover only 70 s.
 
-**Left.** A longer outage still has the model blamed, as does a `check` that fails. The boat cannot tell such an outage from a model that never loads, and never to blame would leave that model unrecalled.
+**What is left is a limit.** A longer outage still has the model blamed. Take a model that never loads, which must be blamed after some time. A sound one, on a detector that is down for that long, has given the same answers, and there is no older model to try.
+
+A `check` that fails for an outage is blamed at once, as the manual says of any version. `a_first_model_is_tried_again_after_an_outage_that_fails_its_check` is expected to fail.
 
 **Test.** `a_first_model_is_tried_again_while_its_detector_is_down`.
 

@@ -38,6 +38,9 @@ use crate::{
     supervisor::{Brand, Failure, Outcome, Supervisor, kill_tagged},
 };
 
+/// In a deputy's tag, this comes before the milliseconds at which it is due.
+const DEPUTY: &str = "Deputy ";
+
 /// The protocol loop's handle on the thread that runs the commands.
 pub struct HookRunner {
     track: TrackName,
@@ -212,6 +215,7 @@ pub fn stop(config: &Config, boat: &str, record: &DetectorRecord) -> bool {
 }
 
 /// Starts a supervisor that runs this `stop` if the daemon has died by the time that it is `due`, on the boot clock.
+/// It relieves the waiting deputies of earlier runs, unless one is due sooner, or they would all run `stop` at once.
 pub fn stop_if_dead(
     config: &Config,
     boat: &str,
@@ -221,7 +225,15 @@ pub fn stop_if_dead(
 ) -> io::Result<Supervisor> {
     let (runner, call) = (HookThread::new(config, boat), blind_stop(config.track));
     let command = runner.prepare(Supervisor::deputy(line, runner.brand(), due), &call);
-    Supervisor::start(command, format!("{}Deputy", runner.this_run()), socket.try_clone()?, socket)
+    let (station, this_run) = (runner.station(), runner.this_run());
+    let tag = format!("{this_run}{DEPUTY}{}", due.as_millis());
+    let deputy = Supervisor::start(command, tag, socket.try_clone()?, socket)?;
+    kill_tagged(|tag| {
+        let its_due = tag.rsplit_once(DEPUTY).and_then(|(_, ms)| ms.parse().ok()).map(Duration::from_millis);
+        let is_relieved = its_due.is_some_and(|it| since_boot() < it && due <= it + timers::DEPUTY_TOLERANCE);
+        is_relieved && tag.starts_with(&station) && !tag.starts_with(&this_run)
+    });
+    Ok(deputy)
 }
 
 fn blind_stop(track: TrackName) -> DetectorCall {

@@ -152,7 +152,11 @@ fn killed_in_a_revert() -> Harbour {
 }
 
 fn deputy(harbour: &Harbour) -> Option<Pid> {
-    fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
+    deputies(harbour).next()
+}
+
+fn deputies(harbour: &Harbour) -> impl Iterator<Item = Pid> {
+    fs::read_dir("/proc").unwrap().flatten().filter_map(|process| {
         let is_aboard = fs::read_link(process.path().join("cwd")).ok()? == harbour.path("auk");
         let is_deputy =
             is_aboard && fs::read_to_string(process.path().join("cmdline")).ok()?.contains("--deputy");
@@ -163,6 +167,24 @@ fn deputy(harbour: &Harbour) -> Option<Pid> {
 #[test]
 fn a_rolled_back_model_is_stopped_though_no_daemon_follows_the_one_that_died() {
     killed_in_a_revert().wait_until_it_has("off");
+}
+
+/// No daemon gets as far as a command, which would end the deputies before its own.
+#[test]
+fn and_only_once_though_several_daemons_have_died() {
+    let (mut harbour, disk) = (on_version_2(&commands(LOAD)), FaultyDisk::new());
+    harbour.stop("auk", Signal::TERM);
+    harbour.at_shore("rollback 2");
+    let _hung = disk.fault(Calls::READ, "weights/head", Effect::Hang);
+    for _ in 0..3 {
+        let before = Vec::from_iter(deputies(&harbour));
+        harbour.start_with("auk", disk.driftnet());
+        harbour.wait_until("it has a deputy", || deputies(&harbour).any(|it| !before.contains(&it)));
+        thread::sleep(Duration::from_secs(2));
+        harbour.stop("auk", Signal::KILL);
+    }
+    harbour.wait_until("every deputy is gone", || deputy(&harbour).is_none());
+    assert_eq!(harbour.read("auk/stops"), "\n");
 }
 
 #[test]

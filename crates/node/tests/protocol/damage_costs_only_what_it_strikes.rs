@@ -32,7 +32,7 @@ fn a_boat_with_no_sound_model_does_not_load_the_factory_version_on_the_way_to_it
     assert_eq!(boat.loads(), [2]);
 }
 
-/// A known issue: journal/bugs/2.13-what-is-left-open.md.
+/// A known issue: journal/bugs/19.12-a-forgotten-fallback-stays-damaged.md.
 #[test]
 #[should_panic(expected = "it stays damaged")]
 fn a_forgotten_fallback_that_is_corrupt_is_cleared_away_though_the_daemon_keeps_restarting() {

@@ -59,7 +59,7 @@ fn a_model_that_is_corrupted_as_it_is_opened_is_never_loaded() {
     assert!(corrupted_as_it_is_opened().has != Some(CORRUPT), "the detector has corrupt bytes");
 }
 
-/// L6. The detector comes back just as a `check` of five minutes begins.
+/// 3.101. The detector comes back just as a `check` of five minutes begins.
 #[test]
 #[should_panic(expected = "it went without a model")]
 fn a_long_check_does_not_keep_a_boat_from_its_fallback() {
@@ -135,7 +135,7 @@ fn such_a_restart_in_a_revert_costs_no_stop_of_the_fallback() {
     assert!(calls.iter().all(|&(hook, _)| hook != Hook::Stop), "a sound detector was stopped");
 }
 
-/// 1.12. The fallback's own rollback comes two seconds after the last start.
+/// 1.100. The fallback's own rollback comes two seconds after the last start.
 #[test]
 #[should_panic(expected = "it loaded before it had listened")]
 fn a_daemon_that_keeps_crashing_in_a_revert_still_listens_before_it_loads() {
@@ -160,4 +160,34 @@ fn but_a_long_check_ends_on_a_detector_that_loads_only_the_new_version() {
         (hook != Hook::Check || checked_s > 200).then_some(Answer::of(!hook.loads() || version == 3))
     };
     boat.pass_until(detector, |boat| boat.has == Some(3));
+}
+
+/// 1.12. The daemon is frozen from before the detector's answer until after the deadline for leaving version 2.
+#[test]
+#[should_panic(expected = "it stepped back")]
+fn a_pause_in_a_revert_before_a_newer_load_is_confirmed_costs_no_step_back() {
+    let mut boat = Aboard::on(2);
+    boat.deliver(3);
+    boat.pass_until(is_slow_to_confirm, |boat| boat.is_calling(Hook::Activate, 3));
+    boat.restart_detector();
+    boat.roll_back(2);
+    boat.pass(4, is_slow_to_confirm);
+    boat.bench.now += std::time::Duration::from_secs(67);
+    boat.bench.wait(0.0);
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(3));
+    assert!(!boat.loads().contains(&1), "it stepped back");
+}
+
+/// 1.13.
+#[test]
+#[should_panic(expected = "a sound detector was stopped")]
+fn a_daemon_that_was_away_past_the_deadline_does_not_stop_the_fallback() {
+    let mut boat = Aboard::on(3);
+    boat.roll_back(3);
+    boat.pass_until(is_slow_to_confirm, |boat| boat.is_calling(Hook::Activate, 2));
+    boat.restart_detector();
+    boat.bench = boat.bench.restart_owing(Some(std::time::Duration::from_secs(60)));
+    boat.pass(60, obeys);
+    assert!(boat.calls.iter().all(|&(hook, _)| hook != Hook::Stop), "a sound detector was stopped");
 }
