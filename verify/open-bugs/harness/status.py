@@ -7,7 +7,6 @@ from typing import Any
 from harness.setting import TOP, program_at
 
 NOTIFY = "[notify]\ncommand = 'printenv DRIFTNET_KIND >> notified'\n"
-JSON_LOG = '[log]\nformat = "json"\n'
 
 
 def status(at: str = "shore", *words: str) -> dict[str, Any]:
@@ -41,9 +40,3 @@ def is_rolled_back(version: int, at: str = "shore") -> bool:
 
 def log(station: str) -> str:
     return (TOP / station / "log").read_text(errors="replace")
-
-
-def events(station: str, kind: str) -> list[dict[str, Any]]:
-    """The entries of one kind from a station whose config has `JSON_LOG`."""
-    lines = [line for line in log(station).splitlines() if line.startswith("{") and line.endswith("}")]
-    return [entry for entry in map(json.loads, lines) if entry.get("event") == kind]
