@@ -336,8 +336,7 @@ fn a_spoilt_copy_of_the_new_rollout_key_is_noticed_before_the_rotation() {
     harbour.at_shore("rollback 2");
 }
 
-#[test]
-fn a_number_that_was_skipped_as_withdrawn_is_not_taken_for_a_forgotten_one() {
+fn shore_with_a_short_history() -> Harbour {
     let mut harbour = Harbour::empty(&["auk"]);
     harbour.write_model(1);
     harbour.ok("new-fleet fleet --model model1 --history 16");
@@ -345,6 +344,12 @@ fn a_number_that_was_skipped_as_withdrawn_is_not_taken_for_a_forgotten_one() {
     harbour.ok("new-shore --fleet fleet --out shore");
     harbour.configure("shore", "");
     harbour.start("shore");
+    harbour
+}
+
+#[test]
+fn a_number_that_was_skipped_as_withdrawn_is_not_taken_for_a_forgotten_one() {
+    let harbour = shore_with_a_short_history();
     harbour.publish(2);
     harbour.at_shore("export records --records-only");
     harbour.ok(&format!("{ROTATE} root --withdraw 2"));
@@ -413,4 +418,45 @@ fn an_older_order_for_every_track_ends_no_later_hold() {
     });
     assert_eq!(orders(), 2, "the default track took an order again");
     assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(5 * 3600));
+}
+
+#[test]
+fn nor_does_one_from_a_backup() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.wait_running("auk", 1);
+    harbour.at_shore("hold 0s auk --wait --timeout 2m");
+    harbour.at_shore("backup copy");
+    harbour.at_shore("hold 6h auk --wait --timeout 2m");
+    harbour.at_shore("export records --records-only");
+    let rotated = json(&harbour.ok(&format!("{ROTATE} rollout")));
+    harbour.stop("shore", Signal::KILL);
+    harbour.stop("auk", Signal::TERM);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.copy(rotated["keys"]["rollout"].as_str().unwrap(), "shore/identity");
+    harbour.start("shore");
+    harbour.at_shore("import fleet/amendments");
+    harbour.start("auk");
+    // The request for the log comes in a list under the new key, as the old order would.
+    harbour.at_shore("logs auk --timeout 2m");
+    assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(5 * 3600));
+}
+
+#[test]
+fn an_island_passes_over_the_deltas_of_releases_that_it_has_forgotten() {
+    let mut harbour = shore_with_a_short_history();
+    harbour.configure("auk", "");
+    harbour.start("auk");
+    (2..=22).for_each(|version| harbour.release(version));
+    harbour.wait_running("auk", 22);
+    harbour.wait_until("auk has forgotten version 2", || {
+        harbour.status("auk")["releases"].as_array().unwrap().iter().all(|it| it["version"] != 2)
+    });
+    harbour.stop("auk", Signal::TERM);
+    harbour.release(23);
+    harbour.at_shore("export everything");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("auk");
+    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.wait_running("auk", 23);
 }

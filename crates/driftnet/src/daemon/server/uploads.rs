@@ -63,7 +63,7 @@ impl Server {
             Some(known.trust().clone()),
         )?;
         let mut reply = Reply::Done;
-        let mut brought = BTreeSet::new();
+        let (mut brought, mut last_asked) = (BTreeSet::new(), None);
         while let Some(part) = bundle.next_part()? {
             let own = part.records.iter().filter(|it| !it.content.is_roots());
             brought.extend(own.map(|it| it.content.release().map(|it| it.id())));
@@ -78,6 +78,15 @@ impl Server {
             // The token may be revoked during a long upload.
             let caller = self.access.permit(&call.who, call.request.role())?;
             let release = part.records.first().and_then(|it| Some(it.content.release()?.id()));
+            // An export's records come first, so a release that the station lacks by now is one that it has forgotten.
+            if let Some(release) = release.filter(|_| !is_records && bundle.is_export()) {
+                if last_asked.is_none_or(|(last, _)| last != release) {
+                    last_asked = Some((release, self.has_release(stream, release)?));
+                }
+                if last_asked == Some((release, false)) {
+                    continue;
+                }
+            }
             match self.ask(stream, VerifiedRequest::Submit(part, caller))? {
                 unsynced @ Reply::Unsynced(_) => reply = unsynced,
                 last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
@@ -126,12 +135,16 @@ impl Server {
     /// Fails unless the ledger now has the release. The node also confirms a part that leaves its delta
     /// unfinished, as the last part does if another command's failure has cleared the first ones away.
     fn ensure_taken(&self, stream: &UnixStream, release: ReleaseId) -> Result<()> {
-        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
         ensure!(
-            ledgers.releases().any(|it| it.id() == release),
+            self.has_release(stream, release)?,
             "some of its delta has been cleared away meanwhile; try again"
         );
         Ok(())
+    }
+
+    fn has_release(&self, stream: &UnixStream, release: ReleaseId) -> Result<bool> {
+        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
+        Ok(ledgers.releases().any(|it| it.id() == release))
     }
 }
 

@@ -13,6 +13,9 @@ pub(crate) struct Instructions {
     last_number: u32,
     /// The instructions in force, oldest first.
     pub standing: Vec<Instruction>,
+    /// The last number before the latest restore.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restored_after: Option<u32>,
 }
 
 impl Instructions {
@@ -35,8 +38,14 @@ impl Instructions {
             AuditAction::GotLogs { number, boats } => {
                 self.remove(boats, |it| (it.task, it.number) == (Task::SendLog, *number))
             }
+            AuditAction::Restored if !self.is_unused() => self.restored_after = Some(self.last_number),
             _ => {}
         }
+    }
+
+    /// Whether the order is from a backup, so that one which is lost may have replaced it.
+    pub fn is_from_a_backup(&self, number: u32) -> bool {
+        Some(number) <= self.restored_after
     }
 
     /// Numbers keep up with the clock, so that those of a shore which has lost its log still pass the ones that boats have.

@@ -136,8 +136,11 @@ impl Shore {
         reports: &ReportTable,
     ) -> BTreeSet<(BoatId, u32)> {
         let holds = self.state.instructions.holds(track, self.verdict_clock().0).into_iter();
-        let is_owed =
-            |&(boat, number): &_| roster.get(boat).is_some() && !has_confirmed(reports, boat, number);
+        let lacks = |boat, number| match self.state.instructions.is_from_a_backup(number) {
+            true => reports.report(boat).is_some_and(|report| report.health.shore_hold < Some(number)),
+            false => !has_confirmed(reports, boat, number),
+        };
+        let is_owed = |&(boat, number): &_| roster.get(boat).is_some() && lacks(boat, number);
         holds.map(|(boat, (number, _))| (boat, number)).filter(is_owed).collect()
     }
 }
