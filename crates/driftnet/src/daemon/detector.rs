@@ -35,6 +35,7 @@ use crate::{
     config::{self, CommandLine, Config},
     doctor::why_unrunnable,
     health_output::HealthOutput,
+    replica::boot_clock::since_boot,
     supervisor::{Brand, Failure, Outcome, Supervisor, kill_tagged},
 };
 
