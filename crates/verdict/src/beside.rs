@@ -35,8 +35,11 @@ impl<'a> Standings<'a> {
             sides.push(Sides { is_makeshift: true, ..side });
         }
         for stage in 0..scene.planned {
-            let size = scene.stages[stage].boats.map_or(usize::MAX, BitSet::len);
-            let fallen = part(&|it| it.stage <= stage);
+            // Only the boats that were drawn count. Pinned ones may be neighbours, and share a squall.
+            let pinned = scene.stages[..=stage].iter().flat_map(|it| it.plan.lots.pinned());
+            let pinned: BitSet = pinned.map(|boat| boat.0).collect();
+            let size = scene.stages[stage].boats.map_or(usize::MAX, BitSet::len).saturating_sub(pinned.len());
+            let fallen = part(&|it| it.stage <= stage && !pinned.contains(it.boat.id.0));
             if fallen.len() > size / 2 && self.are_beside_steady_boats(&fallen, &BitSet::default(), true) {
                 sides.push(self.against_the_rest(fallen, size, size / 2 + 1, |it| it.stage <= stage));
             }

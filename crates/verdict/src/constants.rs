@@ -55,6 +55,9 @@ pub const DECISIVE_POWER: f64 = 2.0;
 pub const CHANCE: f64 = 0.02;
 /// Two of the fallen boats may be captured, so without them it must still be below this. Tuned.
 pub const CHANCE_WITHOUT_TWO: f64 = 0.125;
+/// Late falls count if they strike this share of the boats, or if their probability is below this. Tuned.
+pub const LATE_PART: f64 = 2.0 / 3.0;
+pub const LATE_CHANCE: f64 = 0.002;
 /// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
 /// rest of the boats are steady. Tuned.
 pub const SICK_PART: f64 = 1.0 / 6.0;
@@ -88,6 +91,9 @@ pub const CONFIRMING_ONE_IN: usize = 10;
 pub const LOADING_S: u32 = 5;
 /// Crashes that have ended are forgotten once a later lot has run for this many soaks without them. A guess.
 pub const REFUTING_SOAKS: u32 = 2;
+/// Boats that have crashed this often, and still do this long after their stage, are not being rebooted by hand. A guess.
+pub const ENDLESS_CRASHES: u8 = 6;
+pub const ENDLESS_AFTER_S: u32 = 900;
 
 // The test for "healthy".
 
@@ -120,8 +126,10 @@ pub const LARGEST_HELD_GROUP: usize = 8;
 pub const HELD_ONE_IN: usize = 50;
 pub const FEWEST_HELD: usize = 6;
 pub const MOST_HELD: usize = 32;
-/// In a smaller fleet the fewest held boats would be more than a tenth, so none are held.
-pub const SMALL_FLEET: usize = 10 * FEWEST_HELD;
+/// By default no more than a tenth of a fleet is held back.
+pub const MOST_HELD_ONE_IN: usize = 10;
+/// A smaller fleet holds back too few boats for the lots to decide, so its turns are long.
+pub const SMALL_FLEET: usize = MOST_HELD_ONE_IN * FEWEST_HELD;
 /// A draw has at most this many tosses, which keeps a stage to a few kilobytes in any fleet.
 pub const MOST_TOSSES: usize = 256;
 /// This many groups of a draw report unasked. From an earlier study.

@@ -7,8 +7,8 @@ use driftnet_base::{BitSet, BoatId, Rng};
 use crate::{
     Draw, Lots, Stage, Toss,
     constants::{
-        FEWEST_HELD, HELD_ONE_IN, LARGEST_GROUP, LARGEST_HELD_GROUP, MOST_HELD, MOST_TOSSES, PANEL,
-        SMALL_FLEET, SMALLEST_GROUP,
+        FEWEST_HELD, HELD_ONE_IN, LARGEST_GROUP, LARGEST_HELD_GROUP, MOST_HELD, MOST_HELD_ONE_IN,
+        MOST_TOSSES, PANEL, SMALL_FLEET, SMALLEST_GROUP, WITNESSES,
     },
 };
 
@@ -71,7 +71,9 @@ pub fn cohort_size(fleet: usize, percent: f64) -> usize {
 
 /// How many boats a rollout holds back unless the operator says otherwise.
 pub fn default_hold_back(fleet: usize) -> usize {
-    if fleet < SMALL_FLEET { 0 } else { (fleet / HELD_ONE_IN).clamp(FEWEST_HELD, MOST_HELD) }
+    let held = (fleet / HELD_ONE_IN).clamp(FEWEST_HELD, MOST_HELD).min(fleet / MOST_HELD_ONE_IN);
+    // One boat's word is not enough, since it may be captured.
+    if held < WITNESSES { 0 } else { held }
 }
 
 /// Draws the next stage of a release that has these `stages` so far.

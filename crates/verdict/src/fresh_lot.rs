@@ -4,8 +4,11 @@
 //! share a power supply. Boats that cannot start `health` may have run short of memory or files as they built the release.
 
 use crate::{
-    Case, Evidence, Fault, Rule, Runs,
-    constants::{CONFIRMING_ONE_IN, FEWEST_ACCUSING, LOADING_S, MOST_ADDED, REFUTING_SOAKS},
+    Case, Evidence, Fault, Measurements, Rule, Runs,
+    constants::{
+        CONFIRMING_ONE_IN, ENDLESS_AFTER_S, ENDLESS_CRASHES, FEWEST_ACCUSING, LOADING_S, MOST_ADDED,
+        REFUTING_SOAKS, SLOTS,
+    },
     standing::{Staged, Standings},
 };
 
@@ -63,7 +66,9 @@ impl Standings<'_> {
         if later.is_empty() {
             let awaits_the_operator =
                 scene.case.is_gated || are_pinned && are_crashes && !self.others.is_empty();
-            let is_plain = are_crashes && accusers.iter().all(|it| self.crashes_as_it_loads(it));
+            let endless = accusers.iter().filter(|it| !is_pinned(it) && self.crashes_without_end(it)).count();
+            let is_plain = are_crashes
+                && (accusers.iter().all(|it| self.crashes_as_it_loads(it)) || 2 * endless > accusers.len());
             return if awaits_the_operator && !is_plain || can_draw() {
                 Support::NeedsALot
             } else {
@@ -101,6 +106,20 @@ impl Standings<'_> {
                     && staged.boat.measurements.is_some_and(|it| it.faults != 0)
             }
         }
+    }
+
+    /// Whether the boat has gone on crashing for longer than anyone would go on rebooting it.
+    fn crashes_without_end(&self, staged: &Staged) -> bool {
+        let staged_at = self.scene.stages[staged.stage].plan.signed_at.max(self.scene.case.in_transit_until);
+        let crashes = self.crashes(staged);
+        // Some of them must be older than the report's slots, or they may be one burst.
+        let is_spread =
+            |it: &Measurements| (1.0..f64::from(crashes)).contains(&it.faults(it.last(SLOTS as u32)));
+        crashes >= ENDLESS_CRASHES
+            && staged
+                .boat
+                .measurements
+                .is_some_and(|it| it.until.since(staged_at) >= ENDLESS_AFTER_S && is_spread(it))
     }
 
     /// Whether the boat's last report has a value that was measured on the release.

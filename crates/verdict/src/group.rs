@@ -67,7 +67,14 @@ impl<'a> Group<'a> {
     /// `None` if the drawn boat, or every control, is no evidence.
     pub fn new(scene: &Scene<'a>, stage: &Stage, toss: &Toss) -> Option<Self> {
         let boats = toss.members().filter_map(|id| scene.boat(id)).filter(|boat| boat.runs != Runs::Testing);
-        let boats: SmallVec<[_; 8]> = boats.collect();
+        let tag = Tag::of_stage(stage.plan.signed_at);
+        // A baseline of another time holds other weather, and fewer crashes have been counted since. A control may have had
+        // no room for this one until a newer release was rolled back.
+        let date = |boat: &Boat| boat.measurements?.since(tag)?.date();
+        let drawn_at = scene.boat(toss.drawn).and_then(date);
+        let is_in_step =
+            |boat: &&Boat| date(boat).zip(drawn_at).is_none_or(|(own, drawn)| own.abs_diff(drawn) <= 1);
+        let boats: SmallVec<[_; 8]> = boats.filter(is_in_step).collect();
         let drawn = *boats.first().filter(|first| first.id == toss.drawn && boats.len() > 1)?;
         let member = |&boat: &&'a Boat<'a>| {
             let is_missed =
@@ -85,7 +92,7 @@ impl<'a> Group<'a> {
             place: toss.place,
             is_held,
             age_s: ran_s.unwrap_or(u32::MAX).min(scene.case.now.since(stage.plan.signed_at)),
-            stage: Tag::of_stage(stage.plan.signed_at),
+            stage: tag,
             settle_s: scene.plan.settle().as_secs() as i64,
             members: boats.iter().map(member).collect(),
             end: 0,

@@ -95,6 +95,11 @@ impl Tag {
 impl SinceStage {
     pub const ANOTHER_VERSION: u8 = u8::MAX;
 
+    /// The minutes from the stage to the baseline, if the report says.
+    pub fn date(&self) -> Option<u8> {
+        (!self.is_of_another_version()).then_some(self.minutes_late)
+    }
+
     /// Whether the baseline was taken on an older version than the one that the release follows.
     pub fn is_of_another_version(&self) -> bool {
         self.minutes_late == Self::ANOTHER_VERSION

@@ -12,9 +12,9 @@ use driftnet_base::BoatId;
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LASTING_S, LIARS_SHARE, LONGEST_SLOT_S,
-        LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, OTHERS_MAY_FALL, SICK_PART, SLOTS, STAY_SLOTS, STEADY_GAIN,
-        STEADY_SHARE, WITNESSES,
+        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LASTING_S, LATE_CHANCE, LATE_PART,
+        LIARS_SHARE, LONGEST_SLOT_S, LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, ONE_NEIGHBOURHOOD,
+        OTHERS_MAY_FALL, SICK_PART, SLOTS, STAY_SLOTS, STEADY_GAIN, STEADY_SHARE, WITNESSES,
     },
     healthy::is_nearly_all,
     measurements::Tag,
@@ -46,6 +46,8 @@ pub struct Sides<'a, 'b> {
     pub is_makeshift: bool,
     /// Whether the sides are compared over minutes, and not only over the newest slots.
     pub is_lasting: bool,
+    /// If the falls [are late](Standings::are_late): how many boats have run the release as long as the exposed ones.
+    pub late_among: Option<usize>,
 }
 
 /// What both sides are measured by, so that they have had the same weather.
@@ -59,6 +61,10 @@ impl Sides<'_, '_> {
     /// Whether so many falls are most of the boats, or more than chance explains.
     fn matters(&self, fell: usize, others_fell: usize, others: usize) -> bool {
         let chance_without = |few: usize| chance_of(fell - few, self.exposed - few, others_fell, others);
+        if let Some(boats) = self.late_among {
+            let is_general = self.fallen.len() as f64 >= LATE_PART * boats as f64;
+            return fell >= self.enough && (is_general || chance_without(0) < LATE_CHANCE);
+        }
         fell >= self.enough
             || self.heeds_chance
                 && fell >= FEWEST_ACCUSING
@@ -249,14 +255,28 @@ impl<'a> Standings<'a> {
             self.scene.case.has_passed && 2 * fallen.iter().filter(is_known).count() > fallen.len();
         let soaked_well = if is_old_news { self.left_well } else { 0 };
         Sides {
+            late_among: self.are_late(&fallen).then_some(exposed.len() + self.moved_on),
             fallen,
             exposed: exposed.len() + soaked_well,
-            // The last boat or two on a version are not most of its boats.
-            enough: (enough + soaked_well / 2).max(FEWEST_ACCUSING.min(enough + self.left_well)),
+            // A boat or two that are alone on a version are not most of its boats.
+            enough: (enough + soaked_well / 2)
+                .max(FEWEST_ACCUSING.min(enough + self.left_well + self.unknown.len())),
             heeds_chance: true,
             others: self.sample(others),
             ..Sides::default()
         }
+    }
+
+    /// Whether most of these falls came after a good soak, in a fleet that has several kinds of weather and is past the
+    /// release's first trial. Shore looks for as long as boats run it, so some storm will spare the few other boats.
+    fn are_late(&self, fallen: &[&Staged]) -> bool {
+        let scene = self.scene;
+        let in_soak =
+            fallen.iter().filter(|it| it.fall.is_some_and(|it| (1..=scene.plan.soak_s).contains(&it.at_s)));
+        scene.is_last()
+            && !scene.is_first_trial()
+            && scene.case.boats.len() > ONE_NEIGHBOURHOOD
+            && 2 * in_soak.count() <= fallen.len()
     }
 
     /// The boats to ask, of these that the fallen could be compared with.

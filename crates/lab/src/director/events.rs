@@ -54,6 +54,7 @@ impl Director<'_> {
             let due = match &event.trigger {
                 _ if self.events[index].fired.is_some() || self.awaits_release(index) => false,
                 Trigger::When(when) => self.is_met(index, when, fleet),
+                &Trigger::Ended(version) => self.has_ended(version),
                 _ => self.due_at(index).is_some_and(|at| at <= now),
             };
             if due && event.names_canaries() && self.is_staging(now) {
@@ -79,8 +80,8 @@ impl Director<'_> {
         let waiting = (0..self.events.len())
             .filter(|&index| self.events[index].fired.is_none() && !self.awaits_release(index));
         let times = waiting.filter_map(|index| match &self.scenario.events[index].trigger {
-            Trigger::When(when) => {
-                self.track_of(when.version).releases.contains_key(&when.version).then_some(now + WHEN_EVERY)
+            Trigger::When(When { version, .. }) | Trigger::Ended(version) => {
+                self.track_of(*version).releases.contains_key(version).then_some(now + WHEN_EVERY)
             }
             _ => self
                 .due_at(index)
@@ -105,8 +106,13 @@ impl Director<'_> {
         match (&self.scenario.events[index].trigger, index.checked_sub(1)) {
             (Trigger::At(span), _) | (Trigger::After(span), None) => Some(zero + span.0),
             (Trigger::After(span), Some(previous)) => Some(self.events[previous].ended()? + span.0),
-            (Trigger::When(_), _) => None,
+            (Trigger::When(_) | Trigger::Ended(_), _) => None,
         }
+    }
+
+    fn has_ended(&self, version: Version) -> bool {
+        let track = self.track_of(version);
+        track.rollout != Some(version) && track.releases.get(&version).is_some_and(|it| !it.stages.is_empty())
     }
 
     fn is_met(&mut self, index: usize, when: &When, fleet: &mut impl Fleet) -> bool {

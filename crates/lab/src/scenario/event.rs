@@ -24,6 +24,8 @@ pub enum Trigger {
     When(When),
     /// Counted from the moment the previous event in the file fired, or from time zero if there is none.
     After(Span),
+    /// As soon as this version's rollout has ended.
+    Ended(Version),
 }
 
 /// As soon as any of `boats` holds this share of the version's delta.

@@ -79,6 +79,9 @@ impl Scenario {
             self.check_version(when.version)?;
             self.check_boats(&when.boats, earlier)?;
         }
+        if let Trigger::Ended(version) = event.trigger {
+            self.check_version(version)?;
+        }
         if let Some((Some(via), _)) = event.action.order() {
             self.check_boats(via, earlier)?;
         }
@@ -180,7 +183,8 @@ fn nest<'a>(event: &Spanned<DeValue<'a>>, text: &str) -> Result<Spanned<DeValue<
     let action = keys.remove("do").with_context(|| format!("line {header}: the event needs a `do`"))?;
     let (span, line) = (action.span(), line_of(action.span().start));
     let name = action.get_ref().as_str().with_context(|| format!("line {line}: `do` must be a string"))?;
-    let trigger: DeTable = ["at", "when", "after"].iter().filter_map(|&key| keys.remove_entry(key)).collect();
+    let trigger: DeTable =
+        ["at", "when", "after", "ended"].iter().filter_map(|&key| keys.remove_entry(key)).collect();
     ensure!(trigger.len() == 1, "line {header}: the event needs exactly one of `at`, `when` and `after`");
 
     let entry = |key: &str, value| {

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use driftnet_base::Rng;
 use driftnet_verdict::{
-    Alert, Boat, Candidate, Case, Clock, Finding, Metric, Order, Plan, Runs, Shortfall, Style, Verdict,
-    cohort_size, default_hold_back, draw, judge,
+    Boat, Candidate, Case, Clock, Finding, Metric, Order, Plan, Runs, Shortfall, Style, Verdict, cohort_size,
+    default_hold_back, draw, judge,
 };
 
 use super::{
@@ -39,7 +39,6 @@ pub struct Trial {
     pub is_complete: bool,
     /// When the newest stage was first found healthy.
     healthy_at: Option<i32>,
-    is_beyond_doubt: bool,
     shortfalls: Vec<Shortfall>,
 }
 
@@ -56,12 +55,9 @@ impl<'a> Shore<'a> {
         }
     }
 
-    /// Begins the rollout of the next release, which ends the holdbacks of the healthy ones before it.
+    /// Begins the rollout of the next release. No story lasts for the day after which a holdback ends.
     pub fn begin(&mut self, now: i32) {
         let release = self.trials.len();
-        for older in live(&self.ledger.clone()) {
-            self.end_holdback(older, now);
-        }
         self.trials.push(Trial::default());
         Rc::make_mut(&mut self.ledger).push(Signed { began_at: now, ..Signed::default() });
         self.sign_planned(release, now);
@@ -111,7 +107,6 @@ impl<'a> Shore<'a> {
             next_size,
             has_passed: trial.healthy_at.is_some()
                 && next_size.is_none()
-                && !self.holdback_is_over(release)
                 && 2 * heard.count() > staged().count(),
             shortfalls: &trial.shortfalls,
         })
@@ -123,9 +118,6 @@ impl<'a> Shore<'a> {
         let gate_s = self.world.story.nth(release).orders.gate_s.unwrap_or(0);
         let trial = &mut self.trials[release];
         trial.shortfalls = finding.shortfalls;
-        trial.is_beyond_doubt = finding.verdict == Verdict::Promote
-            && finding.is_well
-            && matches!(finding.alert, None | Some(Alert::Unheard(_)));
         match finding.verdict {
             Verdict::Promote => {
                 let healthy_at = *trial.healthy_at.get_or_insert(now);
@@ -133,8 +125,6 @@ impl<'a> Shore<'a> {
                 if has_next && now >= healthy_at + gate_s {
                     trial.step += 1;
                     self.sign_planned(release, now);
-                } else if self.holdback_is_over(release) {
-                    self.end_holdback(release, now);
                 }
             }
             Verdict::TossAgain(widening) => self.sign(release, now, widening.size, Style::Again(widening)),
@@ -143,24 +133,9 @@ impl<'a> Shore<'a> {
         }
     }
 
-    /// Whether a verdict of healthy would pass a stage or end a holdback.
+    /// Whether a verdict of healthy would pass a stage.
     pub fn awaits_health(&self, release: usize) -> bool {
-        self.trials[release].healthy_at.is_none() || self.holdback_is_over(release)
-    }
-
-    /// Whether the release holds boats back, and they wait only for it to be found healthy once more.
-    fn holdback_is_over(&self, release: usize) -> bool {
-        self.under_way() > Some(release) && self.holds_back(release)
-    }
-
-    fn holds_back(&self, release: usize) -> bool {
-        self.ledger[release].stages.last().is_some_and(|(_, plan)| !plan.lots.held.is_empty())
-    }
-
-    fn end_holdback(&mut self, release: usize, now: i32) {
-        if self.holds_back(release) && self.trials[release].is_beyond_doubt {
-            self.sign(release, now, usize::MAX, Style::ByHand);
-        }
+        self.trials[release].healthy_at.is_none()
     }
 
     fn under_way(&self) -> Option<usize> {

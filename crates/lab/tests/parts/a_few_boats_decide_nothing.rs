@@ -286,6 +286,21 @@ fn reboots_of_the_canaries_cost_a_good_release_one_more_lot() {
 }
 
 #[test]
+fn neither_a_gate_nor_a_pause_saves_a_release_that_keeps_crashing_its_canaries() {
+    for is_paused in [false, true] {
+        let mut sea = Sea::rolling_out(Plan { gate: !is_paused, ..plan(NINE_CANARIES) });
+        if is_paused {
+            sea.order(Order::Pause(NEW));
+        }
+        for _ in 0..17 {
+            sea.sail(MINUTE, well);
+            sea.restart_boats(sea.running(NEW));
+        }
+        check!(sea, sea.is_recalled() && sea.shore.cohorts.len() == 1, is_paused);
+    }
+}
+
+#[test]
 fn under_a_gate_or_a_pause_they_hold_the_stage_and_alert() {
     for (is_pinned, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
         let pin = if is_pinned { names(&[1, 70, 140]) } else { Vec::new() };

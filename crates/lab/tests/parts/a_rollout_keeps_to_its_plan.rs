@@ -89,12 +89,25 @@ fn a_holdback_tells_a_late_sickness_from_a_storm() {
 }
 
 #[test]
-fn a_newer_rollout_or_a_stage_by_hand_ends_a_holdback() {
+fn a_holdback_still_shows_a_late_sickness_once_a_newer_rollout_has_begun() {
     let mut sea = holding_back();
     let third = publish_a_third(&mut sea);
     sea.order(Order::Begin(third, gated(NINE_CANARIES)));
-    sea.sail(30, well);
-    check!(sea, sea.running(Version::FACTORY).is_empty() && sea.running(third).len() == 9);
+    sea.sail(10 * MINUTE, well);
+    check!(sea, sea.running(third).len() == 9);
+    let health = |boat: &Boat| if boat.running == NEW { SICK } else { FAIR };
+    check!(sea, sea.sail_until(10 * MINUTE, health, |sea| sea.running(NEW).is_empty()).is_some());
+}
+
+#[test]
+fn a_newer_version_for_everyone_or_a_stage_by_hand_ends_a_holdback() {
+    let mut sea = holding_back();
+    let third = publish_a_third(&mut sea);
+    sea.order(Order::Begin(third, Plan { hold_back: None, ..plan(NINE_CANARIES) }));
+    let runs_the_third = |sea: &Sea| sea.running(third).len() == usize::from(BOATS);
+    check!(sea, sea.sail_until(20 * MINUTE, well, runs_the_third).is_some());
+    sea.sail(HOLD_BACK_S, well);
+    check!(sea, runs_the_third(&sea) && !sea.has_alerted());
 
     let mut sea = holding_back();
     sea.stage(NEW, 100.0);

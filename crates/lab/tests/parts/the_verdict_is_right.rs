@@ -137,3 +137,18 @@ fn a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts() {
     let row = &named("an island of 4 that was away", &[], 8)[0];
     assert_eq!(row.count(|outcome| outcome.recalled_at.is_some() || outcome.alerts), 8, "{row}");
 }
+
+/// An open bug: see journal/bugs/7.13-an-uneven-storm.md.
+#[test]
+#[should_panic(expected = "an uneven storm recalled")]
+fn no_uneven_storm_recalls_a_good_release() {
+    let recalled: usize = named("in an uneven storm", &[30], 300).iter().map(Row::recalled).sum();
+    assert!(recalled == 0, "an uneven storm recalled {recalled} good releases");
+}
+
+/// The limit is 2% of the good releases.
+#[test]
+fn few_good_releases_are_recalled_in_a_fleet_with_a_past() {
+    let good = rows(&Options { past: true, ..options("", &[100], 80) }).next().unwrap();
+    assert!(50 * good.wrong() <= good.outcomes.len(), "{good}");
+}

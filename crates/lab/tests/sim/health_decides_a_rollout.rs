@@ -105,3 +105,38 @@ fn shore_carries_on_after_kills() {
         Run::passing(radio, &[rollout("health = 0.8"), kills.clone()], RECALLED);
     }
 }
+
+/// Version 2 sickens in its holdback, while version 3 fills a slow channel.
+fn sickens_beside_a_download(percent: u32) {
+    let place = |at: u32| [0.1 + f64::from(at / 5) * 0.3, f64::from(at % 5) * 0.28 - 0.56];
+    let boats = Vec::from_iter((0..60).map(place));
+    let parts = [
+        "[radio]\nkind = 'channel'\nrate = '500kbps'\n".to_owned(),
+        event("at = '0s'", "publish", "version = 2\ndelta = '100kB'\nhealth = 0.5\nsick_after = '800s'"),
+        event(
+            "at = '1s'",
+            "rollout",
+            "version = 2\nstages = [100]\nhold_back = { percent = 10, for = '9h' }",
+        ),
+        event("at = '700s'", "publish", "version = 3\ndelta = '45MB'"),
+        event("at = '701s'", "stage", &format!("version = 3\npercent = {percent}")),
+        "[expect]\nsick_for_at_most = '5m'\nrolled_back = [2]".to_owned(),
+    ];
+    let head =
+        "limit = '20m'\nsettled_for = '30m'\nwarm_up = '6m'\n[fleet]\npositions = ''\nmodel = '60MB'\n";
+    for seed in 1..=2 {
+        let scenario = Scenario::parse(&(head.to_owned() + &parts.concat()), common::chart(&boats)).unwrap();
+        let report = sim::run(&Scenario { seed, ..scenario }, sim::Options::default()).unwrap().report;
+        assert!(report.passed(), "seed {seed}: {report}\n{:?}", report.unmet);
+    }
+}
+
+#[test]
+fn a_newer_download_holds_up_no_recall() {
+    sickens_beside_a_download(10);
+}
+
+#[test]
+fn nor_does_one_that_is_staged_for_every_boat() {
+    sickens_beside_a_download(100);
+}

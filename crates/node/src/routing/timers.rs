@@ -32,6 +32,10 @@ pub(super) const MAX_INTAKE_PER_BYTE: Duration = Duration::from_micros(175);
 pub(super) const INTAKE_BURST: Duration = seconds(3);
 /// The longest rest from routine reports. Batches and acks are unsigned, so this bounds what a false one can cost.
 pub(super) const MAX_REST: Duration = seconds(20);
+/// In the long run a download pauses for a recall's reports this often, which costs it 1%.
+pub(super) const PAUSE_INTERVAL: Duration = seconds(300);
+/// A station saves up twenty such pauses, which are a minute in all.
+pub(super) const PAUSE_BURST: Duration = PAUSE_INTERVAL.saturating_mul(20);
 
 // Flooding.
 

@@ -40,7 +40,7 @@ impl Logbook {
             // A version that the boat has had to leave may have been sick, and would make the next look well.
             baseline.is_open = baseline.version > Some(version);
             if baseline.is_open {
-                baseline.means.clear();
+                baseline.replaced.append(&mut baseline.means);
                 baseline.earlier = Default::default();
                 baseline.had_faults = false;
                 baseline.crashes = 0;
@@ -113,6 +113,9 @@ impl Logbook {
         for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
             self.has_changed |= is_enough || samples <= FEWEST_IN_A_BASELINE;
             baseline.measure(&means, samples);
+            // The boats that did not revert keep their baselines, so weather that has come since must not lower this one.
+            let replaced = |tag| baseline.replaced.iter().rfind(|it| it.0 == tag).map(|it| it.1.into());
+            keep_the_better(&mut baseline.means, replaced, &self.role.metrics);
             baseline.version = self.saved.version;
             baseline.is_open = !is_enough && baseline.earlier.1 < 2 * FEWEST_IN_A_BASELINE;
             let Some(next) = self.role.stagings.iter().find(|it| it.stage() == baseline.stage) else {
@@ -161,23 +164,33 @@ impl Logbook {
 }
 
 impl Baseline {
-    /// Goes back to the earlier level of each metric that has got worse since. Returns the worst such gain.
+    /// Takes the better levels of an earlier version, and tells shore so.
     fn keep_what_was_better(
         &mut self,
         earlier: impl Fn(Tag) -> Option<f64>,
         metrics: &[(Tag, Metric)],
     ) -> Option<f64> {
-        let mut worst = None;
-        for (tag, mean) in &mut self.means {
-            if let Some((_, metric)) = metrics.iter().find(|(it, _)| it == tag)
-                && let Some(before) = earlier(*tag)
-                && metric.gain(before, (*mean).into()) < STEADY_GAIN
-            {
-                worst = Some(metric.gain(before, (*mean).into()).min(worst.unwrap_or(0.0)));
-                *mean = before as f32;
-                self.minutes_late = SinceStage::ANOTHER_VERSION;
-            }
-        }
-        worst
+        let worst = keep_the_better(&mut self.means, earlier, metrics)?;
+        self.minutes_late = SinceStage::ANOTHER_VERSION;
+        Some(worst)
     }
+}
+
+/// Goes back to the earlier level of each metric that has got worse since. Returns the worst such gain.
+fn keep_the_better(
+    means: &mut [(Tag, f32)],
+    earlier: impl Fn(Tag) -> Option<f64>,
+    metrics: &[(Tag, Metric)],
+) -> Option<f64> {
+    let mut worst = None;
+    for (tag, mean) in means {
+        if let Some((_, metric)) = metrics.iter().find(|(it, _)| it == tag)
+            && let Some(before) = earlier(*tag)
+            && metric.gain(before, (*mean).into()) < STEADY_GAIN
+        {
+            worst = Some(metric.gain(before, (*mean).into()).min(worst.unwrap_or(0.0)));
+            *mean = before as f32;
+        }
+    }
+    worst
 }

@@ -25,7 +25,8 @@ struct Loss {
 
 impl Logbook {
     /// A fall begins at a whole drop below the baseline, if that is beyond the boat's noise. It ends within half a drop,
-    /// so that noise does not restart it. One from before the switch begins anew if most of it came with the switch.
+    /// or once the boat is well again, so that noise does not restart it.
+    /// One from before the switch begins anew if most of it came with the switch.
     pub(super) fn follow_fall(&mut self, now: Time) {
         let from = self.back(now, WINDOW_SLOTS[0]);
         let Some(Loss { metric, gain, change }) = self.worst(|it| self.samples.mean(it, from)) else {
@@ -40,9 +41,8 @@ impl Logbook {
         });
         let begins_at = match self.saved.fell_at_s {
             None => -1.0,
-            Some(0) if has_just_switched || soaks_by_older_levels => {
-                COLLAPSE * f64::from(inherited).min(-1.0)
-            }
+            Some(0) if soaks_by_older_levels => f64::from(inherited).min(0.0) - 1.0,
+            Some(0) if has_just_switched => COLLAPSE * f64::from(inherited).min(-1.0),
             Some(_) => f64::NEG_INFINITY,
         };
         let stands_out = || {
@@ -52,6 +52,7 @@ impl Logbook {
         };
         let fell_at_s = match gain {
             STEADY_GAIN.. => None,
+            _ if gain > -1.0 && self.is_well_again(now) => None,
             _ if self.sureness(now) * gain <= begins_at && stands_out() => Some(self.ran_s(now).max(1)),
             // A fix that has had the time to help answers for the fall, since no boat may be left on the version before.
             _ if self.saved.fell_at_s == Some(0)
@@ -65,6 +66,13 @@ impl Logbook {
         self.has_changed |= fell_at_s != self.saved.fell_at_s;
         self.saved.fell_at_s = fell_at_s;
         self.saved.past.inherited_gain = (fell_at_s == Some(0)).then_some(inherited);
+    }
+
+    /// Whether a boat that fell has since been within a drop of its baseline over the long window, as a well boat is.
+    fn is_well_again(&self, now: Time) -> bool {
+        let (from, span_s) = (self.back(now, WINDOW_SLOTS[1]), WINDOW_SLOTS[1] * self.slot_s());
+        self.saved.fell_at_s.is_some_and(|at_s| self.ran_s(now).saturating_sub(at_s) >= span_s)
+            && self.worst(|it| self.samples.mean(it, from)).is_some_and(|it| it.gain > -1.0)
     }
 
     /// Call at a switch to a newer version, before the old one's samples are set aside. The new version inherits only

@@ -305,10 +305,10 @@ impl Logbook {
         self.saved.fell_at_s.is_some()
     }
 
-    /// Whether the boat has fallen on a version that is on trial, or is staged and keeps having faults.
+    /// Whether the boat has fallen on a version that shore can recall, or is staged and keeps having faults.
     pub fn is_low(&self, now: Time) -> bool {
         let faults = self.fault_counts(now, self.reported_slot_s(now)).iter().sum::<u32>();
-        self.has_fallen() && self.is_on_trial(now)
+        self.has_fallen() && self.role.staging_of(self.saved.version).is_some()
             || !self.role.stagings.is_empty() && f64::from(faults) >= FAULTS_IN_A_FALL
     }
 

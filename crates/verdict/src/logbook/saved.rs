@@ -34,6 +34,9 @@ pub(super) struct Baseline {
     /// `means` and `samples` as this start found them, so that a boat that keeps restarting adds up its samples.
     #[serde(skip)]
     pub earlier: (Vec<(Tag, f32)>, u8),
+    /// The means from before a revert, while the boat measures again.
+    #[serde(skip)]
+    pub replaced: Vec<(Tag, f32)>,
     /// The version that the boat then ran.
     pub version: Option<u64>,
     /// How long after the stage was signed the boat heard of it.
@@ -75,6 +78,7 @@ impl Baseline {
             means: Vec::new(),
             samples: 0,
             earlier: Default::default(),
+            replaced: Vec::new(),
             version: None,
             minutes_late,
             had_faults,

@@ -13,3 +13,4 @@ mod one_version_answers_for_no_other;
 mod open_bugs;
 mod shore_judges;
 mod voyage;
+mod weather_after_a_rollout;

@@ -90,9 +90,8 @@ fn a_boat_is_named_for_faults_only_once_they_cannot_be_the_last_versions() {
     assert_eq!(fleet.finding().tally.fallen, ailing);
 }
 
-/// Only the boats that the lot left behind revert, and they take their baselines again in the storm. See journal/334.
+/// Only the boats that the lot left behind revert, and they take their baselines again in the storm.
 #[test]
-#[should_panic(expected = "recalled, with a rollback: true")]
 fn the_rollback_of_an_older_version_in_a_storm_does_not_recall_the_next() {
     for rolls_back in [false, true] {
         let mut voyage = Voyage::new(100);

@@ -105,10 +105,7 @@ impl Shore {
     /// Whether the stage holds boats back, and they wait only for the version to be found healthy once more.
     pub(super) fn holdback_is_over(&self, stage: &Stage) -> bool {
         let under_way = self.state.track(self.track).rollout().map(|rollout| rollout.version);
-        under_way != Some(stage.version)
-            && self
-                .hold_back_left_s(stage)
-                .is_some_and(|left_s| left_s == 0 || under_way > Some(stage.version))
+        under_way != Some(stage.version) && self.hold_back_left_s(stage) == Some(0)
     }
 
     /// Those of the last look at the release, or after a start those that the log has.

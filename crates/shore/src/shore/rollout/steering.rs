@@ -1,7 +1,7 @@
 //! The steps that shore takes by itself.
 //!
 //! - Only a healthy version goes on to the plan's next stage. One in doubt gets the few more boats that the verdict asks for.
-//! - Boats that were held back get the version once their time is up, or a newer rollout begins, if it is still healthy.
+//! - Boats that were held back get the version once their time is up, if it is still healthy.
 //! - Shore takes no step with a paused version, and does not call its rollout complete.
 
 use driftnet_node::Ticket;
