@@ -71,12 +71,14 @@ impl<'a, 'b> Checkup<'a, 'b> {
 
     /// Whether the stage is healthy, or why not.
     pub fn result(&self) -> Result<(), Reason> {
-        let Standings { scene, staged, unknown, moved_on, .. } = self.standings;
+        let Standings { scene, staged, unknown, moved_on, left_well, .. } = self.standings;
         let unknown_here = unknown.iter().filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S).count();
         let earlier = self.count(|it| it == Condition::WellSoFar);
         let in_contact = self.count(|it| it != Condition::Excused) + unknown_here - earlier;
         let all = staged.len() + unknown.len() + moved_on - earlier;
-        let is_enough = |count: usize| is_nearly_all(count, in_contact) && 2 * count > all;
+        // A holdback outlasts the stages of newer releases, so the good soaks of their boats stay counted.
+        let left_well = if scene.plan.lots.held.is_empty() { 0 } else { *left_well };
+        let is_enough = |count: usize| is_nearly_all(count, in_contact) && 2 * (count + left_well) > all;
 
         let faulty = self.count(|it| it == Condition::Faulty);
         let well = self.count(|it| it == Condition::Well) + self.usual_among(faulty, in_contact);

@@ -48,7 +48,7 @@ def a_holdback_tells_a_late_fall_from_weather(sea: Sea) -> None:
 @trial(133, boats=24)
 def the_last_stage_switches_in_turns(sea: Sea) -> None:
     sea.publish(2)
-    sea.must(sea.shore, "rollout", 2, "--stages", "25,100", "--soak", "45s")
+    sea.must(sea.shore, "rollout", 2, "--stages", "25,100", "--soak", "45s", "--hold-back", 0)
     within(40, "it is staged", sea.staged)
     canaries = sea.staged()
     completes(sea, 2, 400)

@@ -105,3 +105,15 @@ fn the_rollback_of_an_older_version_in_a_storm_does_not_recall_the_next() {
         assert!(!voyage.recalls(3, 600, |_| 0.8), "recalled, with a rollback: {rolls_back}");
     }
 }
+
+/// The newer version may be for other labels, and then only the end of this holdback moves the held boats on.
+#[test]
+fn a_holdback_can_end_once_most_boats_have_moved_on() {
+    for (score, is_healthy) in [(WELL, true), (0.6, false)] {
+        let mut voyage = crate::weather_after_a_rollout::complete(100);
+        voyage.stage(3, 70, &[], Style::ByHand);
+        voyage.sail(600, |boat| if boat.version == 2 { score } else { WELL });
+        voyage.passed.clear();
+        assert_eq!(voyage.verdict(2) == Verdict::Promote, is_healthy);
+    }
+}
