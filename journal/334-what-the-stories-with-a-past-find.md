@@ -1,6 +1,6 @@
 # What the stories with a past find
 
-These are leads from [entry 333](333-stories-with-a-past.md). None is fixed, and none has been shown on real daemons. Only the
+These are leads from [entry 333](333-stories-with-a-past.md). [Entry 348](348-a-fleet-with-a-past.md) fixes most. None has been shown on real daemons. Only the
 first was traced in the code. The others are read from shore's findings, and most of the wrong verdicts of the smaller fleets
 were not read. To see one, run `driftnet-lab verdicts --past --explain` with its `--boats` and `--seed`, and `--rollouts`
 above the story's number. Releases count from 0.

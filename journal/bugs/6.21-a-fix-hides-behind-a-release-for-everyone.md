@@ -24,3 +24,8 @@ fewer than two remain.
 
 **What is left.** While a sick version for every boat is still live, the canaries of an equally sick fix can pass, since
 they are no worse than any other boat. A boat on 0.2.0 still has the bug.
+
+The sick version stays live if it sickened after its soak and no boat was held back. A good version and a good fix in a
+storm then give the same reports, so only a holdback can tell them apart, and [7.11](7.11-small-fleets-have-no-holdback.md)
+and [7.12](7.12-a-newer-rollout-ends-the-holdback.md) keep one in more cases.
+`a_late_sickness_of_every_boat_does_not_hide_the_same_in_its_fix` is expected to fail.

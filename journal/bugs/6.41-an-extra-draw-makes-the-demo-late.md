@@ -1,4 +1,4 @@
-# An extra draw makes the demo's first rollout late (open)
+# An extra draw makes the demo's first rollout late
 
 **Found by** CI, on the new dice of [6.40](6.40-one-power-cut-delays-a-switch.md).
 
@@ -9,7 +9,11 @@ never called complete. The fleet still ends on the right version. On the earlier
 Two seeds of 24 have such a draw, and one of them is late.
 
 **Tried.** Counting a stage's lateness by shore's clock, and not by the boats' last reports, changed none of the 24.
-The demo should wait for the rollout's end, but scenarios have no such trigger.
 
-**Tests.** `even_if_shore_draws_more_boats`, in `sim`, keeps the old demand and is expected to fail. The test beside it plays
-16 seeds for 8, and lets one be late if it had an extra draw. So it is looser for a single run.
+**Fix.** Shore was right to draw, and the demo was wrong to go by the clock. Its second release waits for the first
+rollout's end, with the scenarios' trigger `ended`.
+
+**Test.** `a_good_rollout_is_complete_before_a_bad_one_begins_and_is_recalled_at_its_first_stage`, in `sim`, again excuses
+no run. It plays seeds 1 to 24, which include the one that failed.
+
+**Cost.** One demo in twelve is half a minute longer than the others.

@@ -10,14 +10,14 @@ a drop, it said that the boat had been down before it switched. Such a fall accu
 after the switch.
 
 **Fix.** That fall begins at a whole drop, as every other does. While a boat soaks against an older version's baseline,
-a fall that gets three times as deep is dated anew at any time in the soak. Other boats keep the short window, since
+a fall that gets a drop deeper is dated anew at any time in the soak. Other boats keep the short window, since
 [entry 312](../312-a-boat-remembers-each-version.md) found that a wider rule recalls good releases.
 
-**Test.** `a_rollback_of_the_version_before_excuses_no_fall_in_the_soak`, in `verdict`, `a_boat_remembers_each_version`.
-It fails without the fix.
+At first the fall had to get three times as deep. That still excused a fall from 0.80 to 0.60, if the rolled-back version
+had gone from 0.95 to 0.80.
 
-**Cost.** A storm that triples in such a soak counts against the release, as one that begins in a soak does. This was
-not measured.
+**Tests.** `a_rollback_of_the_version_before_excuses_no_fall_in_the_soak` and
+`a_rollback_of_a_much_worse_version_excuses_no_further_fall`, in `verdict`. Both fail without the fix.
 
-**What is left.** If the rolled-back version had lost a whole drop after its own soak, a further fall to less than three
-times that depth does not count against the new version.
+**Cost.** A storm that deepens in such a soak counts against the release, as one that begins in a soak does. In 450 stories
+with a past among 3 boats, and as many among 12, that recalled no further good release.

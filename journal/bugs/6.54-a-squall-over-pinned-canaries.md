@@ -8,7 +8,8 @@ them and six more of 32 boats, and shore recalled the version.
 **Cause.** The rule for a late fall of most of a stage (`verdict`, `beside.rs`) takes a pinned stage for one that was
 drawn by lot.
 
-**Fix.** None has been tried.
+**Fix.** That rule counts only the boats that were drawn.
 
-**Test.** `a_squall_over_pinned_canaries_recalls_no_complete_rollout`, in `verdict`, `open_bugs`, is an expected
-failure.
+**Test.** `a_squall_over_pinned_canaries_recalls_no_complete_rollout`, in `verdict`, which fails without the fix.
+
+**Cost.** A sickness that comes with age may have to reach the first drawn stage before it is recalled.

@@ -20,3 +20,5 @@ has the demand of 0.1.0 again.
 release.
 
 **What is left.** A `check` that starves `health` before any boat switches accuses no release.
+Boats that are short of memory as they build a good release give the same reports.
+`a_release_whose_check_starves_health_is_recalled` is expected to fail.

@@ -17,3 +17,4 @@ its word until it counted as away.
 **What is left.** If the boats that are not staged are all cut off, shore holds and alerts until it hears a third of them.
 `canaries_that_fell_in_a_storm_recall_nothing_while_the_other_boats_are_cut_off` has the same reports and a good release,
 and a captured relay can bring them about at will.
+`a_sick_release_is_recalled_while_all_other_boats_are_cut_off` is expected to fail.

@@ -15,5 +15,5 @@ fresh lot. Crashes of pinned boats wait in the same way after `stage`. See [entr
 **Tests.** `under_a_gate_or_a_pause_they_hold_the_stage_and_alert`, in `parts`, which fails without the fix, and
 `a_gate_holds_up_no_recall_of_a_release_that_crashes_its_boats_as_they_load_it`.
 
-**Cost.** Under a gate, a release that crashes its canaries some time after they load it runs on them until the operator
-acts.
+**Cost.** Under a gate, a release that crashed its canaries ran on them until the operator acted. That is
+[bug 7.15](7.15-a-gate-saves-a-release-that-crashes.md).

@@ -23,3 +23,4 @@ its twin `a_release_that_kills_its_boats_in_their_soak_is_recalled_by_a_fresh_lo
 
 **What is left.** Boats that leave just as they are staged look like boats that died loading. Silence in the last stage is
 not confirmed either.
+`canaries_that_sail_away_as_they_are_staged_recall_nothing` is expected to fail.

@@ -300,6 +300,16 @@ fn neither_a_gate_nor_a_pause_saves_a_release_that_keeps_crashing_its_canaries()
     }
 }
 
+/// What is left of bug 7.15. Pinned boats on one failing power supply give the same reports.
+#[test]
+#[should_panic(expected = "it is not recalled")]
+fn nor_one_that_keeps_crashing_pinned_canaries() {
+    let picks = Picks { pin: names(&[1, 70, 140]), ..Picks::default() };
+    let mut sea = Sea::rolling_out(Plan { picks, ..gated(THREE_CANARIES) });
+    (0..6).for_each(|_| reboot(&mut sea, &[1, 70, 140]));
+    assert!(sea.is_recalled(), "it is not recalled");
+}
+
 #[test]
 fn under_a_gate_or_a_pause_they_hold_the_stage_and_alert() {
     for (is_pinned, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
