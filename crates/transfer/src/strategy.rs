@@ -6,6 +6,9 @@ use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Position, Radio, 
 
 use crate::{Chunks, Counters, Payload, Protocol, SymbolId};
 
+/// The longest that a symbol waits for air with no control slot in it.
+const MAX_SLOT_WAIT: Duration = Duration::from_secs(2);
+
 /// One way to move chunks between neighbours.
 ///
 /// The node calls [`handle`](Self::handle) as things happen. It calls [`poll`](Self::poll) at the
@@ -104,6 +107,15 @@ impl Context<'_> {
         self.now.between(self.rng, least, most)
     }
 
+    /// When a symbol that has been `due` since then may go, clear of the control slots. `planned` is the last answer.
+    ///
+    /// On a slow radio no spell is long enough for a symbol and its margins. So one that has waited for long goes as the
+    /// next spell begins.
+    pub(crate) fn clear_air_at(&self, due: Time, planned: Time) -> Time {
+        let has_waited = self.now >= (due + MAX_SLOT_WAIT).max(planned) && !self.air.is_quiet_period();
+        if has_waited { self.now } else { self.air.clear_at() }
+    }
+
     /// Whether this boat is one of about `quota` neighbours that say a thing which they all could.
     pub fn speaks(&mut self, quota: f64) -> bool {
         crowd::speaks(self.rng, quota, self.neighbours.crowd())
@@ -130,6 +142,9 @@ pub trait Air {
 
     /// When a symbol may next be sent without running into a control slot, or into the air left to a rollback.
     fn clear_at(&self) -> Time;
+
+    /// When a cap next has room for what can wait, after all that this station has sent and heard.
+    fn room_at(&self) -> Time;
 
     /// A moment in the next control slot that is open to all, or now if there is none.
     fn next_slot(&mut self) -> Time;

@@ -1,5 +1,7 @@
 //! A crowd has the same thing to say at the same moment. One test for each way in which that broke the least cap.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use driftnet_lab::{report::Report, scenario::Scenario, sim};
 
 use crate::{
@@ -59,26 +61,51 @@ fn and_a_rollback_soon_gets_past_its_only_relay_on_a_channel() {
     assert!(!any_fails(100, |seed| heard_s(seed).is_none_or(|after| after > 10.0)), "a rollback was held up");
 }
 
-fn assert_soon_past_a_spoilt_relay(rate: &str) {
-    let is_late = |seed| {
-        let mut scenario = Scenario { seed, ..harbour(120, "channel", rate, "50s", &a_rollback()) };
-        scenario.radio.interference = 1.3;
-        let report = sim::run(&scenario, Default::default()).unwrap().report;
-        report.rollbacks[0].last_heard_s.is_none_or(|after| after > 10.0)
-    };
-    assert!(!any_fails(100, is_late), "a rollback was held up");
+fn past_a_spoilt_relay(seed: u64, rate: &str, limit: &str) -> Report {
+    let mut scenario = Scenario { seed, ..harbour(120, "channel", rate, limit, &a_rollback()) };
+    scenario.radio.interference = 1.3;
+    sim::run(&scenario, Default::default()).unwrap().report
+}
+
+fn is_heard_after(report: &Report, seconds: f64) -> bool {
+    report.rollbacks[0].last_heard_s.is_none_or(|after| after > seconds)
 }
 
 #[test]
 fn even_if_the_crowd_is_near_enough_to_spoil_the_relays_frames() {
-    assert_soon_past_a_spoilt_relay("1Mbps");
+    let is_late = |seed| is_heard_after(&past_a_spoilt_relay(seed, "1Mbps", "50s"), 10.0);
+    assert!(!any_fails(100, is_late), "a rollback was held up");
 }
 
-/// An open bug, on about one seed in three: see journal/bugs/U2-a-capped-crowd-keeps-a-rollback.md.
+/// An open bug, on about two seeds in five: see journal/bugs/20.51-a-crowd-delays-a-rollback-on-the-slowest-radio.md.
 #[test]
 #[should_panic(expected = "a rollback was held up")]
 fn even_if_it_spoils_them_on_the_slowest_channel() {
-    assert_soon_past_a_spoilt_relay("100kbps");
+    let is_late = |seed| is_heard_after(&past_a_spoilt_relay(seed, "100kbps", "50s"), 10.0);
+    assert!(!any_fails(100, is_late), "a rollback was held up");
+}
+
+/// The ceiling of that bug.
+#[test]
+fn but_there_it_seldom_takes_a_minute() {
+    let late = AtomicU32::new(0);
+    let is_late = |seed| is_heard_after(&past_a_spoilt_relay(seed, "100kbps", "90s"), 60.0);
+    assert!(!any_fails(80, |seed| is_late(seed) && late.fetch_add(1, Relaxed) >= 15), "it often did");
+}
+
+/// An open bug, on about one seed in twenty: see journal/bugs/20.55-recalls-and-reports-on-the-slowest-radio.md.
+#[test]
+#[should_panic(expected = "a crowd was over the cap")]
+fn as_it_lists_a_new_stage_amid_a_rollback_on_the_slowest_channel() {
+    let is_over = |seed| is_over_but_under(&past_a_spoilt_relay(seed, "100kbps", "70s"), 0.3);
+    assert!(!any_fails(300, is_over), "a crowd was over the cap");
+}
+
+/// Whether an open bug shows. It must not grow past its `ceiling`.
+fn is_over_but_under(report: &Report, ceiling: f64) -> bool {
+    let share = report.air.busiest_share.unwrap();
+    assert!(share < ceiling, "an open bug has grown, to {share}");
+    share > 0.2
 }
 
 /// Their asks and adverts for the release once jammed it for minutes.
@@ -108,11 +135,21 @@ fn as_its_hellos_slow_down_and_shore_asks_all_of_it_for_reports() {
     assert_kept(120, "channel", "100kbps", "3m", &[small_release(2)]);
 }
 
-/// An open bug: see journal/bugs/E8-the-cap-is-broken.md.
+/// An open bug: see journal/bugs/20.53-rollbacks-in-a-crowd-break-the-cap.md.
 #[test]
 #[should_panic(expected = "a crowd was over the cap")]
 fn even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much() {
-    assert_kept(200, "links", "100kbps", "25s", &a_rollback());
+    let report = play(1, 200, "links", "100kbps", "25s", &a_rollback());
+    assert!(!is_over_but_under(&report, 0.4), "a crowd was over the cap");
+}
+
+#[test]
+fn as_all_of_it_reports_a_stage_to_shore_on_such_links() {
+    for seed in 1..=3 {
+        let share =
+            play(seed, 200, "links", "100kbps", "60s", &[small_release(2)]).air.busiest_share.unwrap();
+        assert!(share <= 0.2, "seed {seed}: reports took {share} of the air");
+    }
 }
 
 #[test]
@@ -149,7 +186,17 @@ fn even_as_their_alarms_have_a_release_recalled() {
 
 #[test]
 fn even_with_sixteen_boats_in_each_of_four_hops() {
-    let boats = Vec::from_iter((0..64).map(|n| [0.9 * f64::from(1 + n / 16), f64::from(n % 16) / 160.0]));
+    assert_kept_by_four_hops_of(16);
+}
+
+#[test]
+fn or_with_thirty() {
+    assert_kept_by_four_hops_of(30);
+}
+
+fn assert_kept_by_four_hops_of(each: u16) {
+    let place = |n| [0.9 * f64::from(1 + n / each), f64::from(n % each) / f64::from(10 * each)];
+    let boats = Vec::from_iter((0..4 * each).map(place));
     let events = [
         event("at = '0s'", "publish", "version = 2\ndelta = '10kB'"),
         event("at = '50m'", "stage", "version = 2\npercent = 25"),
@@ -185,18 +232,16 @@ fn canaries_and_a_search(seed: u64, limit: &str) -> Report {
     sim::run(&Scenario::parse(&text, common::chart(&boats)).unwrap(), Default::default()).unwrap().report
 }
 
-/// An open bug, on about one seed in two: see journal/bugs/E21-canaries-on-the-slowest-channel.md.
 #[test]
-#[should_panic(expected = "a crowd was over the cap")]
 fn even_as_sixty_canaries_report_beside_a_pull_on_the_slowest_channel() {
     let is_over = |seed| canaries_and_a_search(seed, "10m").air.busiest_share.unwrap() > 0.2;
     assert!(!any_fails(24, is_over), "a crowd was over the cap");
 }
 
-/// An open bug, on about one seed in two: see journal/bugs/E16-a-model-stalls-on-idle-air.md.
+/// An open bug, on about two seeds in three: see journal/bugs/20.50-a-pull-waits-for-ever-beside-a-slow-schedule.md.
 #[test]
 #[should_panic(expected = "a small model took over an hour")]
 fn and_a_small_model_soon_crosses_such_a_fleet() {
-    let is_late = |seed| canaries_and_a_search(seed, "1h").settled_s.is_none();
+    let is_late = |seed| canaries_and_a_search(seed, "5h").settled_s.expect("it stalled") > 3600.0;
     assert!(!any_fails(8, is_late), "a small model took over an hour");
 }

@@ -157,6 +157,10 @@ impl Air for Sender<'_> {
         self.egress.idle_at()
     }
 
+    fn room_at(&self) -> Time {
+        self.egress.room_at()
+    }
+
     fn clear_at(&self) -> Time {
         self.egress.clear_at(self.now)
     }

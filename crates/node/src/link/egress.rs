@@ -9,6 +9,7 @@ use driftnet_base::{BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Rad
 use driftnet_release::{Symbol, Verified};
 
 use super::{
+    account::Account,
     budget::{Budget, LastFrame},
     census::Census,
     paced::Paced,
@@ -24,6 +25,8 @@ const RADIO_QUEUE_FRAMES: u32 = 64;
 pub(super) const SMALL_FRAME: usize = 64;
 /// While a schedule runs under a cap, no class has more than this share of what the cap allows.
 const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
+/// On a channel, a frame gives way for up to this many [spacings](Egress::spacing): time for a full frame from each neighbour.
+const SPACINGS_GIVEN: u32 = 4;
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
@@ -34,6 +37,7 @@ pub(crate) struct Egress {
     crowd: usize,
     pub census: Option<Census>,
     budgets: [Budget; CLASSES],
+    account: Account,
     /// The frames that are ready for the radio, most urgent first.
     frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
     idle_at: Time,
@@ -60,6 +64,7 @@ impl Egress {
             crowd: 0,
             census,
             budgets: Class::ALL.map(|class| Budget::new(class.share().savings)),
+            account: Account::new(),
             frames: VecDeque::new(),
             idle_at: Time::default(),
             symbols: None,
@@ -99,6 +104,7 @@ impl Egress {
             self.prover.prove(now, &mut self.rng, messages.to_mut(), self.slots.is_some());
         }
         let datagram = self.sealer.messages(&messages);
+        self.count(now, datagram.datagram_size(), false);
         if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {
             self.paced.add(class, datagram);
         } else {
@@ -116,6 +122,7 @@ impl Egress {
     ) {
         self.saw_symbol(now);
         let datagram = self.sealer.symbol(chunk, symbol, is_floor);
+        self.count(now, datagram.datagram_size(), true);
         self.transmit(now, Class::Control, to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.
         self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * RADIO_QUEUE_FRAMES);
@@ -124,6 +131,7 @@ impl Egress {
     /// Clears the air for a rollback that is news, where symbols could drown it.
     pub fn clear_the_way(&mut self, now: Time) {
         self.paced.allow_haste();
+        self.account.reserve(now, &self.radio);
         if self.radio.kind == RadioKind::Channel {
             self.quiet_until = now + timers::QUIET_PERIOD;
         }
@@ -186,6 +194,41 @@ impl Egress {
 
     fn copies(&self, to: Option<BoatId>) -> u32 {
         if self.radio.kind == RadioKind::Links && to.is_none() { self.crowd.max(1) as u32 } else { 1 }
+    }
+}
+
+/// The sum of all traffic, under a cap.
+impl Egress {
+    /// Charges the radio's [account](super::account). Call for each frame that is heard.
+    pub fn count(&mut self, now: Time, len: usize, is_symbol: bool) {
+        self.account.charge(now, &self.radio, len, is_symbol, self.slots.is_some());
+    }
+
+    /// When that account next has room for what can wait.
+    pub fn room_at(&self) -> Time {
+        self.account.room_at()
+    }
+
+    /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
+    pub(super) fn gives_way_until(&mut self, now: Time, class: Class) -> Time {
+        let spacings = match self.radio.kind {
+            _ if !self.radio.is_capped() => return now,
+            RadioKind::Channel if class.gives_way() => SPACINGS_GIVEN,
+            // Every other class is a broadcast, which is paced.
+            RadioKind::Links if matches!(class, Class::Urgent | Class::Routine) => 1,
+            _ => return now,
+        };
+        let longest = self.spacing(now) * spacings;
+        now.between(&mut self.rng, Duration::ZERO, longest)
+    }
+
+    /// When such a frame should ask again, unless there is room for it now. On links nobody overhears how full a
+    /// neighbour's radio is, so no room is counted on.
+    pub(super) fn put_off(&mut self, now: Time, class: Class) -> Option<Time> {
+        match self.is_metered() {
+            true => Some(Time::NEVER),
+            false => (now < self.room_at()).then(|| self.spread(self.room_at(), class)),
+        }
     }
 }
 

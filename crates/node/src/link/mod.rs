@@ -1,11 +1,13 @@
 //! The link layer: who is in range, and the way onto the air.
 //!
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
+//! - `account`: the sum of all traffic, which a cap on a channel bounds.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `prover`: proves who is speaking, where that matters.
 //! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 
+mod account;
 mod budget;
 mod census;
 mod egress;

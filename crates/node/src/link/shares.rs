@@ -104,6 +104,12 @@ impl Class {
         matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Hello)
     }
 
+    /// Whether, under a cap, the class waits for room in the radio's [account](super::account). The exchange of records
+    /// does not, since one may be a rollback. Reminders do, because a short one goes with each hello regardless.
+    pub(super) fn gives_way(self) -> bool {
+        matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Reminder)
+    }
+
     /// Whether the class goes without waiting for a cap.
     pub(super) fn is_urgent(self) -> bool {
         self <= Self::Alarm

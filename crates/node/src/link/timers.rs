@@ -38,6 +38,8 @@ pub(super) const MAX_BUSY: Duration = seconds(1800);
 pub(super) const QUIET_PERIOD: Duration = seconds(3);
 /// A pool that is this far in debt is charged no further, so that it recovers soon after a liar stops.
 pub(super) const MAX_POOL_DEBT: Duration = seconds(30);
+/// How long the radio's account can save up: a fifth of the span that a cap is judged by.
+pub(super) const ACCOUNT_SAVINGS: Duration = seconds(2);
 
 // Paced broadcasts.
 

@@ -21,6 +21,8 @@ pub(crate) struct Turn {
     at: Time,
     /// The class had air, and `at` is the slot that was then chosen.
     is_booked: bool,
+    /// When the frame stops giving way under a cap. It is drawn as the sender first asks.
+    gives_way_until: Option<Time>,
 }
 
 impl Turn {
@@ -41,10 +43,18 @@ impl Turn {
             return false;
         }
         if !self.is_booked {
+            let until = *self.gives_way_until.get_or_insert_with(|| egress.gives_way_until(now, class));
+            if now < until
+                && let Some(later) = egress.put_off(now, class)
+            {
+                self.at = later.min(until);
+                return false;
+            }
             if !egress.is_ready(now, class) {
                 self.at = egress.ask_again_at(now, class);
                 return false;
             }
+            self.gives_way_until = None;
             self.at = if wait == Wait::No { now } else { egress.next_slot(now, wait == Wait::ForAnySlot) };
         }
         self.is_booked = now < self.at;

@@ -174,6 +174,7 @@ impl Node {
         }
         self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
+        self.link.egress.count(now, len, is_symbol);
         self.tell_strategy(Input::Frame { from, len, is_symbol });
         match &frame.body {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {

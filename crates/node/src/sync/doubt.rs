@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use driftnet_base::{Neighbour, Recent, Time};
-use driftnet_release::{Content, Epoch, Record, Release, TrackName};
+use driftnet_release::{BoatId, Content, Epoch, Record, Release, TrackName};
 
-use super::timers;
+use super::{rollbacks, timers};
 use crate::{ledger::Ledgers, link::Link, wire::Digest};
 
 const DIGESTS_KEPT: usize = 16;
@@ -14,6 +14,10 @@ const DIGESTS_KEPT: usize = 16;
 pub(super) struct Doubt {
     /// This station's recent digests. A neighbour with one of them has no record that this station lacks.
     own_digests: Recent<Digest, DIGESTS_KEPT>,
+    /// The recent hashes of its rollbacks.
+    own_hashes: Recent<u64, DIGESTS_KEPT>,
+    /// Until when some neighbour is taken to have a rollback that its digest hides. No later hello can end this.
+    hidden_until: Time,
     /// Until when more rollbacks are expected, for each track and epoch. A retired key can still sign rollbacks, and must not
     /// delay a later key's release.
     behind_until: BTreeMap<(TrackName, Epoch), Time>,
@@ -26,12 +30,21 @@ impl Doubt {
         let mut own_digests = Recent::default();
         own_digests.push(Digest::default());
         own_digests.push(ledgers.digest());
-        Self { own_digests, behind_until: BTreeMap::new(), amended_until: Time(0) }
+        let mut own_hashes = Recent::default();
+        own_hashes.push(rollbacks::hash(ledgers));
+        Self {
+            own_digests,
+            own_hashes,
+            hidden_until: Time(0),
+            behind_until: BTreeMap::new(),
+            amended_until: Time(0),
+        }
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, now: Time, ledgers: &Ledgers, record: &Record) {
         self.own_digests.push(ledgers.digest());
+        self.own_hashes.push(rollbacks::hash(ledgers));
         if let Content::Amendment(_) = record.content {
             self.amended_until = now + timers::BEHIND_PER_ROLLBACK;
         }
@@ -52,16 +65,28 @@ impl Doubt {
         !self.is_own(&Digest(neighbour.digest))
     }
 
+    /// Takes in the hash of a neighbour's rollbacks. Returns whether it shows a difference that its digest does not.
+    pub fn reveals_a_rollback(&mut self, link: &Link, sender: BoatId, hash: u64) -> bool {
+        let is_hidden = !self.own_hashes.contains(&hash)
+            && link.neighbours.get(sender).is_some_and(|it| !self.differs(it));
+        if is_hidden {
+            self.hidden_until = link.now + timers::DOUBT_TIMEOUT;
+        }
+        is_hidden
+    }
+
     pub fn any_differs_lately(&self, link: &Link) -> bool {
-        link.neighbours
-            .iter()
-            .any(|(_, it)| link.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
+        link.now < self.hidden_until
+            || link
+                .neighbours
+                .iter()
+                .any(|(_, it)| link.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
     }
 
     /// Whether new rollbacks or amendments arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
     pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
         link.now < self.expects_rollbacks_until(link.now, next.track(), next.epoch).max(self.amended_until)
-            && link.neighbours.iter().any(|(_, neighbour)| self.differs(neighbour))
+            && (link.now < self.hidden_until || link.neighbours.iter().any(|(_, it)| self.differs(it)))
     }
 
     fn expects_rollbacks_until(&self, now: Time, track: TrackName, epoch: Epoch) -> Time {

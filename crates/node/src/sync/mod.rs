@@ -178,7 +178,10 @@ impl Gossip {
             link.egress.overheard(link.now, class, wire::size(std::slice::from_ref(message)));
         }
         match message {
-            Message::Hello(digest) => self.greeted(link, ledgers, *digest),
+            Message::Hello(digest) if *digest != ledgers.digest() => self.heard_a_difference(link),
+            &Message::RollbackHash(hash) if self.doubt.reveals_a_rollback(link, sender, hash) => {
+                self.heard_a_difference(link)
+            }
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
             Message::Inventory(tags) => self.hear_inventory(link, ledgers, sender, tags),
             Message::OlderInventory(digest, tags) if *digest != inventory::older_digest(ledgers) => {
@@ -337,11 +340,9 @@ impl Gossip {
         None
     }
 
-    fn greeted(&mut self, link: &mut Link, ledgers: &Ledgers, digest: Digest) {
-        if digest != ledgers.digest() {
-            self.reminders.heard_a_difference(link);
-            self.list_soon(link);
-        }
+    fn heard_a_difference(&mut self, link: &mut Link) {
+        self.reminders.heard_a_difference(link);
+        self.list_soon(link);
     }
 
     fn list_soon(&mut self, link: &mut Link) {
@@ -420,7 +421,7 @@ impl Gossip {
         let is_bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
         let mut hello = vec![Message::Hello(ledgers.digest())];
         hello.extend(greetings.filter(|_| !is_bare));
-        self.in_hellos.fill(link, ledgers, &mut hello);
+        let hello = rollbacks::with_hash(ledgers, hello, |hello| self.in_hellos.fill(link, ledgers, hello));
         link.send(Class::Hello, None, &hello);
         if let Some(piece) = self.in_hellos.amendment_piece(link, ledgers) {
             link.send(Class::Hello, None, &[piece]);
@@ -456,10 +457,11 @@ impl Gossip {
         lists.extend(chain::listing(link, ledgers));
         lists.extend(rollbacks::name_installed(ledgers, installed));
         lists.push(self.inventory.next_message(link, ledgers));
-        rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut lists);
-        inventory::add_older(link, ledgers, &mut lists);
-        InHellos::add_newest(ledgers, &mut lists);
-        lists
+        rollbacks::with_hash(ledgers, lists, |lists| {
+            rollbacks::name_installed_on_tracks(link, ledgers, installed, lists);
+            inventory::add_older(link, ledgers, lists);
+            InHellos::add_newest(ledgers, lists);
+        })
     }
 
     /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.

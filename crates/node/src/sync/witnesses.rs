@@ -9,7 +9,7 @@ use bytes::Bytes;
 use driftnet_base::{Time, UNREACHABLE, crowd};
 use driftnet_release::{BoatId, Secret, Testimony, role};
 
-use super::timers;
+use super::{rollbacks, timers};
 use crate::{
     ledger::Ledgers,
     link::{Class, Link},
@@ -80,7 +80,9 @@ impl Witnesses {
             let testimony =
                 Testimony { challenge, digest: ledgers.digest().0, licence: self.licence.clone() };
             let signed = Message::Testimony(testimony.sign(&self.key, ledgers.trust()));
-            link.send(Class::Witness, Some(asker), &[Message::Hello(ledgers.digest()), signed]);
+            let answer =
+                rollbacks::with_hash(ledgers, vec![Message::Hello(ledgers.digest()), signed], |_| {});
+            link.send(Class::Witness, Some(asker), &answer);
         }
     }
 

@@ -91,5 +91,6 @@ fn is_gossip(message: &Message) -> bool {
             | Message::Installed(..)
             | Message::Summary(..)
             | Message::OlderInventory(..)
+            | Message::RollbackHash(..)
     )
 }

@@ -100,6 +100,8 @@ pub enum Message {
     Summary(Bytes),
     /// The digest of my records of releases that are in service outside the window, and some of those records.
     OlderInventory(Digest, Vec<RecordTag>),
+    /// A hash of all my rollbacks.
+    RollbackHash(#[serde(with = "postcard::fixint::le")] u64),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -185,6 +185,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ),
         ("summary", Message::Summary("summary".into())),
         ("older_inventory", Message::OlderInventory(Digest(300), vec![RecordTag(300)])),
+        ("rollback_hash", Message::RollbackHash(300)),
     ]
 }
 

@@ -47,44 +47,33 @@ fn adding_up_to(target: &Record, records: &[Verified<Record>]) -> Vec<Verified<R
     (0..records.len()).filter(|place| chosen >> place & 1 == 1).map(|place| records[place].clone()).collect()
 }
 
-/// Two stations with one digest compare their records only every minute or two.
+/// Twenty newer rollbacks and a later rollout keep this one out of the hellos, and there is no summary.
 #[test]
-#[should_panic(expected = "it seems to have the rollback")]
 fn a_thiefs_stages_do_not_pass_for_a_rollback_in_a_digest() {
-    let mut office = Office::new();
-    let second = office.publish(2);
-    let stages: Vec<_> = (1..=100).map(|percent| FLEET.stage(&second.release, percent.into())).collect();
-    let mut island = office.clone();
-    island.records.extend(adding_up_to(&office.rollback(&second), &stages));
-    assert!(island.ledger().digest() != office.ledger().digest(), "it seems to have the rollback");
-}
+    for apart_s in [900, 930, 960, 990] {
+        let (mut island, mut fleet, mut office) = (Bench::new(), Bench::new(), Office::new());
+        let second = office.release_to(&mut island, 2);
+        for version in 3..23 {
+            let newer = office.publish(version);
+            office.rollback(&newer);
+        }
+        let latest = office.publish(23);
+        office.stage(&latest);
+        office.records.iter().for_each(|record| island.hear(record));
+        let stages: Vec<_> = (1..100).map(|percent| FLEET.stage(&second.release, percent.into())).collect();
+        let rollback = office.rollback(&second);
+        adding_up_to(&rollback, &stages).iter().for_each(|stage| island.hear(stage));
+        office.records.iter().for_each(|record| fleet.hear(record));
+        [&mut island, &mut fleet].into_iter().for_each(|bench| {
+            bench.pass(apart_s);
+            bench.sent.clear();
+        });
+        assert!(island.runs(&second) && island.node.ledger().digest() == fleet.node.ledger().digest());
 
-/// Twenty newer rollbacks and a later rollout keep this one out of the hellos.
-#[test]
-fn but_they_keep_it_from_a_boat_that_runs_the_version_for_minutes_only() {
-    let (mut island, mut fleet, mut office) = (Bench::new(), Bench::new(), Office::new());
-    let second = office.release_to(&mut island, 2);
-    for version in 3..23 {
-        let newer = office.publish(version);
-        office.rollback(&newer);
+        let knows = |boat: &Bench| boat.node.ledger().is_rolled_back(&second.release);
+        let (seconds, _) = meet([&mut island, &mut fleet], |a, b, _| knows(a) && knows(b));
+        assert!(seconds < 10.0, "the rollback was hidden for {seconds:.0} s");
     }
-    let latest = office.publish(23);
-    office.stage(&latest);
-    office.records.iter().for_each(|record| island.hear(record));
-    let stages: Vec<_> = (1..100).map(|percent| FLEET.stage(&second.release, percent.into())).collect();
-    let rollback = office.rollback(&second);
-    adding_up_to(&rollback, &stages).iter().for_each(|stage| island.hear(stage));
-    office.records.iter().for_each(|record| fleet.hear(record));
-    [&mut island, &mut fleet].into_iter().for_each(|bench| {
-        bench.pass(900);
-        bench.sent.clear();
-    });
-    assert!(island.runs(&second) && island.node.ledger().digest() == fleet.node.ledger().digest());
-
-    let knows = |boat: &Bench| boat.node.ledger().is_rolled_back(&second.release);
-    let (seconds, _) = meet([&mut island, &mut fleet], |a, b, _| knows(a) && knows(b));
-    println!("it took {seconds:.0} s");
-    assert!(seconds < 900.0);
 }
 
 /// As the runbook does it for a stolen shore. The boat's window has passed version 2, which it never ran.

@@ -37,8 +37,5 @@ pub(super) const OFFER_JITTER: Duration = millis(300);
 pub(super) const STRATEGY_GRACE: Duration = seconds(15);
 /// The most time that a turn which was held up may make good, by skipping a cap's pauses.
 pub(super) const MAX_CATCH_UP: Duration = seconds(1);
-/// A symbol that has waited this long for clear air goes as the next spell begins. On a slow radio no spell is long
-/// enough for a symbol and its margins.
-pub(super) const MAX_SLOT_WAIT: Duration = seconds(2);
 /// Timers fire late, so a frame is queued this long before the one ahead of it ends.
 pub(super) const QUEUE_LEAD: Duration = millis(2);

@@ -60,7 +60,7 @@ struct FloorTurn {
     sent: u32,
     may_give_way: bool,
     pace: TokenBucket,
-    held_until: Time,
+    due: Time,
     send_at: Time,
 }
 
@@ -133,8 +133,7 @@ impl Turns {
             let Some(code) = cx.chunks.code(chunk).filter(|_| goes_on) else {
                 return self.end_turn(cx, chunk, sent);
             };
-            let has_waited = cx.now >= turn.held_until.max(turn.send_at) && !cx.air.is_quiet_period();
-            turn.send_at = turn.pace.ready_at().max(if has_waited { cx.now } else { cx.air.clear_at() });
+            turn.send_at = turn.pace.ready_at().max(cx.clear_air_at(turn.due, turn.send_at));
             if turn.send_at > cx.now {
                 return;
             }
@@ -148,7 +147,7 @@ impl Turns {
             let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
             // The pause is random, or two hidden senders that collided would go on colliding.
             turn.pace.overdraw(cx.now, airtime + (pause(&cx.radio) * frames).mul_f64(0.5 + cx.rng.f64()));
-            turn.held_until = turn.pace.ready_at().max(cx.now) + timers::MAX_SLOT_WAIT;
+            turn.due = turn.pace.ready_at().max(cx.now);
             turn.next = (turn.next + 1) % code.length;
             turn.sent = sent + 1;
             self.holds_the_radio_until =
@@ -171,15 +170,7 @@ impl FloorTurn {
             (pause(&cx.radio) * PAUSES_MADE_UP).clamp(timers::QUEUE_LEAD, timers::MAX_CATCH_UP),
         );
         let next = cx.rng.u16(..cx.chunks.code(chunk)?.length);
-        Some(Self {
-            chunk,
-            next,
-            sent: 0,
-            may_give_way,
-            pace,
-            held_until: cx.now + timers::MAX_SLOT_WAIT,
-            send_at: cx.now,
-        })
+        Some(Self { chunk, next, sent: 0, may_give_way, pace, due: cx.now, send_at: cx.now })
     }
 }
 

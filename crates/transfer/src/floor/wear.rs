@@ -62,6 +62,10 @@ impl Air for Sparing<'_> {
         self.air.idle_at()
     }
 
+    fn room_at(&self) -> Time {
+        self.air.room_at()
+    }
+
     fn clear_at(&self) -> Time {
         self.air.clear_at()
     }

@@ -26,6 +26,10 @@ use crate::{Class, Context, Input, Strategy, Stream, SymbolId};
 /// The share of the time in which a neighbourhood may send answers. Asks could otherwise keep it sending for ever, and
 /// no plea from behind it would be heard.
 const MAX_BUSY_SHARE: f64 = 0.75;
+/// While a cap has no room, a symbol is put off by up to this many rests. There is a limit since a liar can use up the room.
+const MAX_PUT_OFF: u8 = 7;
+/// Under a cap, an answer is not over until it has been silent for this many of its usual rests.
+const RESTS_AWAITED: u32 = 2;
 const MAX_ASKERS: usize = 64;
 /// About how many bytes an ask has.
 const ASK_SIZE: usize = 40;
@@ -41,6 +45,8 @@ pub(crate) struct Pull {
     adverts: Adverts,
     /// No symbol goes before this.
     rests_until: Time,
+    /// How often the next symbol has been put off.
+    put_off: u8,
     air_for_answers: TokenBucket,
     askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
     /// How many chunks are held and wanted, and when that last changed.
@@ -125,6 +131,7 @@ impl Pull {
             config,
             adverts: Adverts::new(&config),
             rests_until: Time::default(),
+            put_off: 0,
             air_for_answers: TokenBucket::new(timers::BUSY_PAUSE),
             askers: Recent::default(),
             counts: (0, 0),
@@ -164,6 +171,9 @@ impl Pull {
         let Some(code) = cx.chunks.code(ask.chunk).filter(|_| ask.provider == cx.id) else { return };
         if !cx.chunks.offers(ask.chunk) {
             return note!(cx, "not_sent", "not_held", chunk = ask.chunk.number);
+        }
+        if self.answer.is_none() {
+            self.rests_until = self.rests_until.max(cx.now);
         }
         let start = || Answer { chunk: ask.chunk, next: cx.rng.u16(..code.length), left: 0, send_at: cx.now };
         let answer = self.answer.get_or_insert_with(start);
@@ -296,7 +306,9 @@ impl Pull {
         let Some(request) = self.request.as_mut().filter(|request| cx.now >= request.ask_at) else { return };
         let over = millis(self.config.answer_over_ms);
         request.ask_at = cx.between(over, over + ask_spread(cx, &self.config));
-        if cx.now - self.busy_at <= cx.radio.slowed(over) || self.answer.is_some() {
+        // A provider that is only resting must not be replaced, or a dozen would soon be sending the same chunk.
+        let rests = cx.radio.rest(MAX_DATAGRAM).mul_f64(self.config.slowdown_under_a_cap) * RESTS_AWAITED;
+        if cx.now - self.busy_at <= cx.radio.slowed(over).max(rests) || self.answer.is_some() {
             return;
         }
         let (provider, chunk, missing) = (request.provider, request.chunk, cx.chunks.missing(request.chunk));
@@ -318,9 +330,16 @@ impl Pull {
                 return;
             };
             let queue_is_short_at = cx.now + (cx.air.idle_at() - cx.now).saturating_sub(timers::QUEUE_LEAD);
-            answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.rests_until);
+            answer.send_at = queue_is_short_at
+                .max(cx.clear_air_at(self.rests_until, answer.send_at))
+                .max(self.rests_until);
             if answer.send_at > cx.now {
                 return;
+            }
+            if cx.now < cx.air.room_at() && self.put_off < MAX_PUT_OFF {
+                self.put_off += 1;
+                self.rest(cx, shared);
+                continue;
             }
             // If no symbol is ready, `poll` is called once it is.
             answer.send_at = Time::NEVER;
@@ -330,12 +349,17 @@ impl Pull {
             answer.next = (answer.next + 1) % code.length;
             answer.left -= 1;
             self.count_symbol(cx);
-            let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
-            let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
-            // The rest is random, or two hidden senders that collided would go on colliding.
-            let rest = cx.radio.rest(MAX_DATAGRAM).mul_f64(slowdown);
-            self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
+            self.put_off = 0;
+            self.rest(cx, shared);
         }
+    }
+
+    fn rest(&mut self, cx: &mut Context, shared: Coexistence) {
+        let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
+        let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
+        // The rest is random, or two hidden senders that collided would go on colliding.
+        let rest = cx.radio.rest(MAX_DATAGRAM).mul_f64(slowdown);
+        self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
     }
 }
 

@@ -28,11 +28,14 @@ pub(super) struct Prober {
     /// What this boat's last probe measured.
     last_frame_time: Option<Duration>,
     pub cached: CachedEstimate,
-    /// Until when the air is left to a neighbour's probe.
+    /// Until when this boat leaves the air to a neighbour's probe.
     quiet_until: Time,
+    /// Until when it starts none of its own for that reason.
+    waits_until: Time,
     /// Until when boats that this one cannot hear may be probing.
     others_probe_until: Time,
     air_for_probes: TokenBucket,
+    waits: TokenBucket,
     air_for_answers: TokenBucket,
 }
 
@@ -45,14 +48,16 @@ impl Prober {
             last_frame_time: None,
             cached: CachedEstimate::default(),
             quiet_until: Time::default(),
+            waits_until: Time::default(),
             others_probe_until: Time::default(),
             air_for_probes: TokenBucket::new(timers::PROBE_QUIET_BURST),
+            waits: TokenBucket::new(timers::PROBE_QUIET_BURST),
             air_for_answers: TokenBucket::new(timers::PROBE_ANSWER_BURST),
         }
     }
 
     pub fn may_start(&self, now: Time) -> bool {
-        now >= self.retry_at
+        now >= self.retry_at.max(self.waits_until)
     }
 
     /// Starts a probe with the chunk that `asker` has asked for.
@@ -67,7 +72,7 @@ impl Prober {
     /// Ends this boat's probe, and its wait for any neighbour's.
     pub fn stop(&mut self, now: Time) {
         self.probe = None;
-        self.quiet_until = now;
+        (self.quiet_until, self.waits_until) = (now, now);
     }
 
     /// Whether this boat or a neighbour is probing.
@@ -106,13 +111,22 @@ impl Prober {
             || earlier.is_some_and(|earlier| frame_time <= earlier.mul_f64(NEAR_THE_NOMINAL))
     }
 
-    /// Leaves the air to a neighbour that is probing.
+    /// Leaves the air to a neighbour that is probing. Anyone can seem to, so pulls pause for half of the time at most.
+    ///
+    /// Under a cap this boat's own probe may wait for good, because holders that probe together would break the cap.
     pub fn give_way(&mut self, cx: &Context, neighbour: BoatId) {
         let lasts = cx.radio.stretched(timers::PROBE_QUIET);
-        let more = cx.now + lasts - self.quiet_until.max(cx.now);
+        let price = |until: Time| {
+            timers::PROBE_QUIET.mul_f64(2.0 * (cx.now + lasts - until.max(cx.now)).div_duration_f64(lasts))
+        };
         self.others_probe_until = cx.now + cx.radio.rest(MAX_DATAGRAM) * HALF_PACE_RESTS;
-        if self.air_for_probes.take(cx.now, timers::PROBE_QUIET.mul_f64(2.0 * more.div_duration_f64(lasts))) {
+        // The allowance for pauses is earned as much more slowly as a cap makes them longer.
+        let slowed_now = Time((cx.now.0 as f64 * timers::PROBE_QUIET.div_duration_f64(lasts)) as u64);
+        if self.air_for_probes.take(slowed_now, price(self.quiet_until)) {
             self.quiet_until = cx.now + lasts;
+        }
+        if self.waits.take(cx.now, price(self.waits_until)) {
+            self.waits_until = cx.now + lasts;
             // Two probes would measure each other.
             self.probe.take_if(|_| neighbour < cx.id);
         }

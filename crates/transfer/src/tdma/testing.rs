@@ -152,9 +152,17 @@ impl Chunks for Stream {
     }
 }
 
-/// Air that is always free, and keeps the messages that it is given.
+/// Air that keeps the messages that it is given.
 #[derive(Default)]
-pub(crate) struct Sent(pub Vec<Payload>);
+pub(crate) struct Sent(pub Vec<Payload>, pub SymbolAir);
+
+/// By default it is always free.
+#[derive(Default)]
+pub(crate) struct SymbolAir {
+    pub sent: u32,
+    pub room_at: Time,
+    pub clear_at: Time,
+}
 
 impl Air for Sent {
     fn send(&mut self, _: Class, _: Option<BoatId>, messages: Vec<Payload>) {
@@ -166,6 +174,7 @@ impl Air for Sent {
     }
 
     fn send_symbol(&mut self, _: Option<BoatId>, _: SymbolId) -> u32 {
+        self.1.sent += 1;
         1
     }
 
@@ -173,8 +182,12 @@ impl Air for Sent {
         Time(0)
     }
 
+    fn room_at(&self) -> Time {
+        self.1.room_at
+    }
+
     fn clear_at(&self) -> Time {
-        Time(0)
+        self.1.clear_at
     }
 
     fn next_slot(&mut self) -> Time {

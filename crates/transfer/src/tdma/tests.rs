@@ -209,13 +209,53 @@ fn so_under_a_cap_does_one_that_follows_a_neighbours() {
 }
 
 #[test]
+fn under_a_cap_signed_pings_are_further_apart() {
+    let further = |share| {
+        let [plain, signed] = [false, true].map(|is_wary| {
+            let mut boat = Boat::holder(Radio { share, ..RADIO });
+            boat.world.is_wary = is_wary;
+            let mut said = boat.probe(Some(6250));
+            said.retain(|it| matches!(it.1, Message::Ping { .. }));
+            said[10].0 - said[0].0
+        });
+        signed.div_duration_f64(plain)
+    };
+    assert!(further(0.2) > 1.8 && further(1.0) == 1.0);
+}
+
+/// The symbols that a holder sends in two minutes, when a neighbour pulls a chunk under a cap.
+fn symbols_pulled(mut hinder: impl FnMut(&mut World)) -> u32 {
+    let mut boat = Boat::holder(Radio { share: 0.2, bits_per_second: 500_000, ..RADIO });
+    let ask = Ask { provider: boat.world.id, chunk: SCHEDULE.stream.chunk(0), missing: SYMBOLS, lacking: 0 };
+    boat.hear(Payload::new(&pull::Message::Ask(ask)));
+    let end = boat.world.now + seconds(120);
+    while boat.world.now < end {
+        hinder(&mut boat.world);
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.now = boat.tdma.deadline();
+    }
+    boat.world.air.1.sent
+}
+
+#[test]
+fn a_pull_goes_on_where_no_spell_is_long_enough_for_a_symbol() {
+    let sent = symbols_pulled(|world| world.air.1.clear_at = world.now + seconds(1));
+    assert!(sent > 25, "{sent} symbols");
+}
+
+#[test]
+fn and_only_slows_down_while_a_cap_has_no_room() {
+    let (free, hindered) =
+        (symbols_pulled(|_| {}), symbols_pulled(|world| world.air.1.room_at = Time::NEVER));
+    assert!((free / 10..free / 6).contains(&hindered), "{hindered} symbols for {free}");
+}
+
+#[test]
 fn endless_pings_get_half_of_the_time() {
     assert_pings_get_half(1.0);
 }
 
-/// See journal/bugs/D5-one-liar-stops-a-release.md.
 #[test]
-#[should_panic(expected = "36000 of 36,000")]
 fn so_they_do_under_a_cap() {
     assert_pings_get_half(0.3);
 }

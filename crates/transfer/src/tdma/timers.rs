@@ -21,8 +21,7 @@ pub(super) const PING_INTERVAL: Duration = millis(6);
 pub(super) const PROBE_RETRY: Range<Duration> = seconds(10)..seconds(60);
 /// How long the air is left to a neighbour's probe after each sign of it: the time of two batches.
 pub(super) const PROBE_QUIET: Duration = millis(600);
-/// Once neighbours' probes have used this allowance, they get at most half of the time. A cap does not make them cost
-/// more, because holders that stop giving way probe together and break the cap.
+/// Once neighbours' probes have used this allowance, they get at most half of the time.
 pub(super) const PROBE_QUIET_BURST: Duration = seconds(60);
 /// The mean time between a boat's answers to pings and batches, since anyone can send those.
 pub(super) const PROBE_ANSWER_INTERVAL: Duration = millis(50);

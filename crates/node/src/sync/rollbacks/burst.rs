@@ -8,11 +8,11 @@
 //!
 //! - [`Repeats`], by a few boats drawn by lot, which get past a hidden sender's symbols;
 //! - one frame halfway, from a boat with an [outlier](super::outliers) in range, since on real air the crowd's volleys can
-//!   spoil the relay's.
+//!   spoil the relay's. Under a cap on the slowest radios, hellos are too rare to show an outlier, so boats are drawn by lot too.
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, RadioKind, Recent, Time, millis};
+use driftnet_base::{BoatId, CAP_WINDOW, RadioKind, Recent, Time, millis};
 
 use super::{outliers::Outliers, repeats::Repeats};
 use crate::sync::timers;
@@ -30,6 +30,8 @@ const ROOM_FOR_EACH: usize = 3;
 const MAX_VOLLEY_FRAMES: usize = 48;
 /// Volleys take one part in so many of the air at most, and less with a cap's rests.
 const PARTS: u32 = 4;
+/// About this many boats of a crowd are drawn to send between two volleys.
+const DRAWN: usize = 40;
 
 struct Timetable {
     volleys: u8,
@@ -52,7 +54,7 @@ pub(in crate::sync) struct Burst {
     /// Each rollback, and how many more volleys it is to go in.
     owed: Recent<(Message, u8), MAX_TOGETHER>,
     volley_at: Option<Time>,
-    halfway_at: Option<Time>,
+    between_at: Option<Time>,
     repeats: Option<Repeats>,
     outliers: Outliers,
 }
@@ -81,15 +83,15 @@ impl Burst {
     }
 
     pub fn deadline(&self) -> Time {
-        let times = [self.volley_at, self.halfway_at, self.repeats.as_ref().map(Repeats::deadline)];
+        let times = [self.volley_at, self.between_at, self.repeats.as_ref().map(Repeats::deadline)];
         times.into_iter().flatten().fold(Time::NEVER, Time::min)
     }
 
     pub fn poll(&mut self, link: &mut Link, digest: Digest) {
         self.repeats.take_if(|repeats| !repeats.poll(link));
-        let is_halfway = self.halfway_at.take_if(|at| link.now >= *at).is_some();
+        let is_between = self.between_at.take_if(|at| link.now >= *at).is_some();
         let is_volley = self.volley_at.take_if(|at| link.now >= *at).is_some();
-        if is_halfway || is_volley {
+        if is_between || is_volley {
             let rollbacks = self.owed.iter().map(|(rollback, _)| rollback.clone());
             let frame = Vec::from_iter([Message::Hello(digest)].into_iter().chain(rollbacks));
             link.send(Class::Rollback, None, &frame);
@@ -99,7 +101,7 @@ impl Burst {
         }
     }
 
-    fn plan_next_volley(&mut self, link: &Link, frame_len: usize) {
+    fn plan_next_volley(&mut self, link: &mut Link, frame_len: usize) {
         self.owed.iter_mut().for_each(|(_, left)| *left -= 1);
         self.owed.retain(|&(_, left)| left > 0);
         let each = link.radio.bare_airtime(frame_len) * PARTS + link.radio.rest(frame_len);
@@ -109,8 +111,17 @@ impl Burst {
         let is_soon = |&end: &Time| end < soonest + timers::MAX_VOLLEY_SLOT_WAIT;
         let next = link.egress.end_of_open_slot(soonest).filter(is_soon).unwrap_or(soonest);
         self.volley_at = (!self.owed.is_empty()).then_some(next);
-        let may_be_the_relay = self.outliers.is_any_in_range(link.now);
-        self.halfway_at =
-            self.volley_at.filter(|_| may_be_the_relay).map(|at| link.now + (at - link.now) / 2);
+        self.between_at = self.volley_at.and_then(|at| self.moment_between(link, at - link.now));
+    }
+
+    /// When to send alone, before a volley that is so far `ahead`, if this boat may be its crowd's only relay.
+    fn moment_between(&self, link: &mut Link, ahead: Duration) -> Option<Time> {
+        if self.outliers.is_any_in_range(link.now) {
+            return Some(link.now + ahead / 2);
+        }
+        let cannot_tell = ahead > CAP_WINDOW / 2 && link.egress.listeners() > 2 * DRAWN;
+        // A schedule's spells leave a cap no room for these frames.
+        let has_room = link.radio.is_capped() && !link.egress.has_control_slots();
+        (cannot_tell && has_room && link.answers(DRAWN as f64)).then(|| link.between(ahead / 10, ahead))
     }
 }

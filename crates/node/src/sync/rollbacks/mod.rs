@@ -8,13 +8,18 @@
 //! any other records. That is quicker, but a liar can starve it.
 
 mod burst;
+mod hash;
 mod in_hellos;
 mod outliers;
 mod repeats;
 
 use driftnet_release::{TrackName, Version};
 
-pub(super) use self::{burst::Burst, in_hellos::InHellos};
+pub(super) use self::{
+    burst::Burst,
+    hash::{hash, with_hash},
+    in_hellos::InHellos,
+};
 use crate::{
     install::Installed,
     ledger::Ledgers,

@@ -45,6 +45,7 @@ fn is_gossip(message: &mut Message) -> bool {
             | Message::Installed(_)
             | Message::Inventory(_)
             | Message::OlderInventory(..)
+            | Message::RollbackHash(_)
             | Message::WantRecord { .. }
             | Message::Piece(_)
     )

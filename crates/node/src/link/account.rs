@@ -1,0 +1,80 @@
+//! One account for all the air that a station on a capped channel sends and hears.
+//!
+//! Each class keeps to its share, and each pull to its pace, but nothing there bounds their sum. So every frame is charged
+//! here, whatever it is for. While the account is overdrawn, pulls and [some classes](super::Class::gives_way) give way.
+//! Records and alarms never do, and a new rollback reserves the whole account for its burst.
+//!
+//! A liar can keep the account overdrawn, so whatever gives way must only slow down, and never stop.
+
+use driftnet_base::{CAP_WINDOW, Radio, RadioKind, Time, TokenBucket};
+
+use super::timers;
+
+/// The part of the cap that may be spent. The rest is room for a rollback's burst, and for frames that keep the radio busy
+/// but are not heard, because they are lost, collide, or come from too far off.
+const OF_THE_CAP: f64 = 0.35;
+/// A schedule's rests bound its symbols. Other frames may spend this part of what its spells leave of the cap.
+const OF_WHAT_SPELLS_LEAVE: f64 = 0.6;
+
+pub(super) struct Account(TokenBucket);
+
+impl Account {
+    pub fn new() -> Self {
+        Self(TokenBucket::new(timers::ACCOUNT_SAVINGS))
+    }
+
+    pub fn charge(&mut self, now: Time, radio: &Radio, len: usize, is_symbol: bool, has_schedule: bool) {
+        let counts = is_kept(radio) && !(is_symbol && has_schedule);
+        // The debt is bounded, so that the account recovers soon after a liar stops.
+        if counts && self.room_at() <= now + CAP_WINDOW {
+            let allowed = match has_schedule {
+                true => (radio.share - radio.duty().get()) * OF_WHAT_SPELLS_LEAVE,
+                false => radio.share * OF_THE_CAP,
+            };
+            self.0.overdraw(now, radio.bare_airtime(len).div_f64(allowed));
+        }
+    }
+
+    /// Leaves no room for the span that a cap is judged by.
+    pub fn reserve(&mut self, now: Time, radio: &Radio) {
+        if is_kept(radio) {
+            self.0.refill();
+            self.0.overdraw(now, timers::ACCOUNT_SAVINGS + CAP_WINDOW);
+        }
+    }
+
+    /// When the account is next in credit.
+    pub fn room_at(&self) -> Time {
+        self.0.ready_at()
+    }
+}
+
+/// On links a station alone fills its radio, and the egress meters that.
+fn is_kept(radio: &Radio) -> bool {
+    radio.is_capped() && radio.kind == RadioKind::Channel
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::{MAX_DATAGRAM, seconds};
+
+    use super::*;
+
+    fn room_after_a_flood(kind: RadioKind, share: f64) -> Time {
+        let (radio, mut account) = (Radio { kind, bits_per_second: 2_000_000, share }, Account::new());
+        (0..10_000).for_each(|_| account.charge(Time(0), &radio, MAX_DATAGRAM, false, false));
+        account.room_at()
+    }
+
+    #[test]
+    fn a_flood_is_forgotten_once_it_has_left_the_caps_window() {
+        let debt = room_after_a_flood(RadioKind::Channel, 0.5) - Time(0);
+        assert!((CAP_WINDOW..CAP_WINDOW + seconds(1)).contains(&debt));
+    }
+
+    #[test]
+    fn with_no_cap_and_on_links_there_is_always_room() {
+        assert_eq!(room_after_a_flood(RadioKind::Channel, 1.0), Time(0));
+        assert_eq!(room_after_a_flood(RadioKind::Links, 0.5), Time(0));
+    }
+}
