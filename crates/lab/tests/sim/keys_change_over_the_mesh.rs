@@ -40,3 +40,19 @@ fn a_release_under_way_survives_a_change_of_every_key() {
         assert_eq!(Run::passing(radio, &events, "running = 2").report.releases[0].ever_ran, 11);
     }
 }
+
+#[test]
+fn an_island_gets_a_revocation_from_boats_that_run_a_second_track() {
+    for radio in RADIOS {
+        let events = [
+            "[fleet.tracks.sorter]\nmodel = '3MB'\nboats = 'all'\n".into(),
+            release("at = '0s'", 2, "track = 'sorter'"),
+            event("after = '3m'", "cut", "boats = 'group:east'"),
+            event("after = '1s'", "revoke", "boats = 'boat1'"),
+            event("after = '0s'", "kill", "boats = 'boat1'"),
+            release("after = '1m'", 3, ""),
+            event("after = '1m'", "heal", ""),
+        ];
+        Run::passing(radio, &events, "running = [3, 2]");
+    }
+}

@@ -54,7 +54,7 @@ impl Keyring {
         messages: &'a [Message],
     ) -> impl Iterator<Item = &'a Message> + use<'a> {
         let (newest, founding) = (self.is_newest(frame), frame.generation == Generation::FOUNDING);
-        messages.iter().filter(move |message| newest || founding && is_gossip(message))
+        messages.iter().filter(move |message| newest || founding && key_for(message) != Key::Newest)
     }
 
     pub(super) fn newest(&self) -> &Seal {
@@ -62,7 +62,7 @@ impl Keyring {
     }
 
     pub(super) fn for_messages(&self, messages: &[Message]) -> &Seal {
-        if messages.iter().all(is_gossip) { &self.founding } else { self.newest() }
+        if messages.iter().map(key_for).max() == Some(Key::Newest) { self.newest() } else { &self.founding }
     }
 
     pub(super) fn named(&self, name: u8) -> Option<&Seal> {
@@ -80,17 +80,26 @@ impl Seal {
     }
 }
 
-fn is_gossip(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Hello(..)
-            | Message::Inventory(..)
-            | Message::WantRecord { .. }
-            | Message::Piece(..)
-            | Message::Chain { .. }
-            | Message::Installed(..)
-            | Message::Summary(..)
-            | Message::OlderInventory(..)
-            | Message::RollbackHash(..)
-    )
+/// The key that a message travels under. A frame takes the last of these that any of its messages names, so nothing that
+/// is added to a list of records can hide it from a boat that lacks the newest key.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Key {
+    /// Gossip that also rides in other frames.
+    Either,
+    Newest,
+    /// The lists and requests by which a station gets the newest key.
+    Founding,
+}
+
+fn key_for(message: &Message) -> Key {
+    use Message::*;
+    match message {
+        Hello(_) | Piece(_) | Summary(_) | RollbackHash(_) => Key::Either,
+        Inventory(_) | OlderInventory(..) | Chain { .. } | WantRecord { .. } => Key::Founding,
+        Installed(_) | InstalledOnTracks(_) => Key::Founding,
+        Transfer(_) | WantVouchers | Voucher(_) | Search(_) => Key::Newest,
+        GradientAdvert(_) | Reports(_) | Taken { .. } | MissingList(_) | FloodedReport(_) => Key::Newest,
+        Question(_) | Challenge(_) | Testimony(_) => Key::Newest,
+        Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
+    }
 }
