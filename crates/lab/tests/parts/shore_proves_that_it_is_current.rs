@@ -87,24 +87,29 @@ fn stop_all(coast: &mut ThreeShores) {
 }
 
 #[test]
-fn on_an_empty_log_a_restore_ends_by_a_shore_that_kept_its_records() {
-    for is_one_kept in [false, true] {
+fn on_an_empty_log_no_shore_ends_anothers_restore() {
+    for kept in [&[][..], &[EAST], &[WEST, EAST]] {
         let mut coast = ThreeShores::new();
         stop_all(&mut coast);
         coast.log = SharedLog::default();
         mark_restored(&mut coast.shores[FIRST]);
-        coast.shores[WEST].lose_disk();
-        if !is_one_kept {
-            coast.shores[EAST].lose_disk();
-        }
+        [WEST, EAST].into_iter().filter(|it| !kept.contains(it)).for_each(|it| coast.shores[it].lose_disk());
         for shore in ALL {
-            assert!(shore == FIRST || coast.view(FIRST).restored);
             coast.start(shore, Reach::All);
             coast.wait(40);
+            assert!(coast.view(FIRST).restored);
         }
-        let expected = (!is_one_kept).then_some(Unproven::Restored);
-        ALL.into_iter().for_each(|shore| assert_eq!(coast.view(shore).may_be_old, expected));
+        ALL.into_iter().for_each(|it| assert_eq!(coast.view(it).may_be_old, Some(Unproven::Restored)));
+        assert_the_boats_end_the_doubt(&mut coast);
     }
+}
+
+fn assert_the_boats_end_the_doubt(coast: &mut ThreeShores) {
+    coast.wait(70);
+    let leader = coast.leader().unwrap();
+    coast.shores[leader].hear(1..=BOATS, |_| {});
+    coast.wait(10);
+    assert_eq!(ALL.map(|shore| coast.view(shore).may_be_old), [None, None, None]);
 }
 
 /// `stale` misses a pause, which etcd then loses. Only that shore runs afterwards.
@@ -165,6 +170,65 @@ fn or_for_the_operator() {
         coast.wait(15);
         assert!(coast.shores[EAST].percent() > 0.0);
     }
+}
+
+#[test]
+fn shores_that_were_replaced_or_restored_cannot_speak_for_what_the_lost_ones_knew() {
+    for (keeps_one_member, is_restored) in [(false, false), (true, false), (true, true)] {
+        let mut coast = after_a_lost_pause(EAST, keeps_one_member);
+        for shore in [FIRST, WEST] {
+            coast.has_founder = is_restored;
+            coast.shores[shore].lose_disk();
+            is_restored.then(|| mark_restored(&mut coast.shores[shore]));
+            coast.start(shore, Reach::All);
+        }
+        for _ in 0..2 {
+            coast.wait(40);
+            hand_in_a_release(&mut coast.shores[EAST]);
+            coast.wait(20);
+            assert!(coast.shores[EAST].node.ledger().release(Version(3)).is_none(), "it took a release");
+            assert!(ALL.iter().all(|&shore| coast.view(shore).may_be_old.is_some()));
+            ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+        }
+        assert_the_boats_end_the_doubt(&mut coast);
+        assert!(coast.view(EAST).rollout.unwrap().paused && coast.shores[EAST].percent() == 0.0);
+    }
+}
+
+#[test]
+fn one_shore_is_replaced_with_no_trace_in_a_log_that_is_whole() {
+    let mut coast = ThreeShores::new();
+    coast.order(FIRST, Order::Begin(NEW, Plan::default()));
+    coast.shores[EAST].lose_disk();
+    coast.start(EAST, Reach::All);
+    coast.wait(5);
+    stop_all(&mut coast);
+    coast.log = SharedLog::default();
+    ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    coast.wait(10);
+    for view in ALL.map(|shore| coast.view(shore)) {
+        assert!(view.may_be_old.is_none() && !view.rollout.unwrap().paused);
+        assert!(view.audit.iter().all(|it| it.action != AuditAction::Restored));
+    }
+}
+
+#[test]
+fn a_shore_that_starts_with_an_order_which_the_log_has_lost_tells_the_others() {
+    let mut coast = ThreeShores::new();
+    coast.log.members.ids = [1, 2, 3].into();
+    coast.wait(3);
+    let old = coast.log.clone();
+    coast.order(EAST, hold(600));
+    stop_all(&mut coast);
+    coast.log = old;
+    for shore in [EAST, FIRST, EAST] {
+        coast.start(shore, Reach::All);
+        coast.wait(20);
+        assert!(matches!(coast.view(shore).may_be_old, Some(Unproven::Unmerged { .. })));
+    }
+    coast.start(WEST, Reach::All);
+    coast.wait(20);
+    assert_eq!(ALL.map(|shore| coast.view(shore).may_be_old), [None, None, None]);
 }
 
 #[test]

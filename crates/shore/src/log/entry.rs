@@ -241,11 +241,6 @@ impl Entry {
             )
     }
 
-    /// Whether the entry may bring in a token or a rollout, which a later one may have revoked or paused.
-    pub(crate) fn grants_something(&self) -> bool {
-        matches!(self.action, AuditAction::TokenMade { .. } | AuditAction::Began(_) | AuditAction::Heading(_))
-    }
-
     pub(crate) fn position(&self) -> Position {
         self.basis.term.position(match self.basis.sharing {
             Some(Sharing::Placed { place, .. }) => place,

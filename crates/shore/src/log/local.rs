@@ -195,16 +195,20 @@ impl LocalLog {
         self.entries[..index].iter().chain(void).map(|entry| entry.basis.note.clone()).collect()
     }
 
-    /// Voids each restore that is not shared, and on which no order has followed. Returns the notes.
-    pub fn retract_restores(&mut self, is_shared: impl Fn(&Bytes) -> bool) -> Vec<Bytes> {
+    /// Voids each restore on which no order has followed, unless it `stands`. Returns the notes.
+    pub fn retract_restores(&mut self, stands: impl Fn(&Entry) -> bool) -> Vec<Bytes> {
         let is_of_restore = |it: &Entry| {
             let is_own = matches!(it.action, AuditAction::Restored | AuditAction::Paused) && it.who.is_none();
-            is_own && !it.basis.term.is_first() && !is_shared(&it.basis.note)
+            is_own && !it.basis.term.is_first() && !stands(it)
         };
         let in_use = self.split().0.iter().filter(|it| !is_of_restore(it)).map(|it| it.basis.term.id);
         let in_use = BTreeSet::from_iter(in_use);
         let mut notes = Vec::new();
-        while let Some(at) = self.split().0.iter().position(|it| !in_use.contains(&it.basis.term.id)) {
+        let is_retracted = |it: &Entry| match it.is_ahead() {
+            true => it.action == AuditAction::Restored,
+            false => !in_use.contains(&it.basis.term.id),
+        };
+        while let Some(at) = self.entries.iter().position(is_retracted) {
             notes.push(self.entries[at].basis.note.clone());
             self.make_void(at);
         }

@@ -184,11 +184,10 @@ impl SharedLog {
     }
 
     /// Adds a seal to the draft that was just proposed. `name` must be drawn at random, so that no two seals are alike.
-    pub fn seal_draft(&mut self, name: u32) {
+    pub fn seal_draft(&mut self, members: &MemberIds, name: u32) {
         let batch = self.draft.take().expect("a batch was just proposed").to_vec();
-        self.draft = Some(
-            postcard::to_extend(&(&self.seals.members, name), batch).expect("a Vec always has room").into(),
-        );
+        self.draft =
+            Some(postcard::to_extend(&(members, name), batch).expect("a Vec always has room").into());
     }
 
     /// Stops sending the draft. A draft that was sent may be committed all the same.

@@ -39,6 +39,11 @@ impl Entry {
         matches!(self.basis.sharing, Some(Sharing::Ahead { .. }))
     }
 
+    /// Whether the entry has had its place in a shared log. Those that 0.2.0 wrote do not say so.
+    pub(crate) fn was_shared(&self) -> bool {
+        self.basis.is_shared || matches!(self.basis.sharing, Some(Sharing::Placed { .. }))
+    }
+
     pub(crate) fn is_outdated(&self) -> bool {
         matches!(self.basis.sharing, Some(Sharing::Placed { is_outdated: true, .. }))
     }

@@ -4,7 +4,10 @@
 //! |---|---|---|
 //! | Is one of several | A read of the shared log that began after the request | `cluster::reads` |
 //! | Shares a log that may have lost orders | Every shore has given that log what it knows | `cluster::vouching` |
-//! | Was restored or replaced | A shore that kept its own records, or else the word of most boats | `recovery::restore` |
+//! | Has lost its own records, and has no whole shared log to go by | The word of most boats | `recovery::restore` |
+//!
+//! A confirmed order is certain to be only in etcd and at the shore that took it. So once etcd has lost orders, the shores'
+//! word is proof only if every one of them has kept its records. One that has not brings a restore into the log.
 //!
 //! Without proof, shore signs no stage, takes no new release, and marks what it shows. Only the operator can waive the last
 //! two proofs, and no timer can. Lists, judging, rollbacks and revocations never ask for any.

@@ -42,12 +42,6 @@ impl Shore {
         let is_fit = self.unfitness().is_none() && !leaves_lead;
         let cluster = self.cluster();
         cluster.wants_lead = is_fit && cluster.log.is_complete;
-        if cluster.log.is_complete
-            && cluster.log.is_in_touch(now)
-            && !self.state.branches.awaits_catching_up()
-        {
-            self.recovery.note_whole_log();
-        }
 
         let has_leader = self.leads() || self.backhaul.shores().any(|(_, peer)| peer.leads);
         let (leads, is_first) = (self.leads(), self.is_first_to_stand_in());

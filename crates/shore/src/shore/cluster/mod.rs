@@ -174,7 +174,8 @@ impl Shore {
             leads: self.leads(),
             boot: self.is_in_charge().then(|| self.reports.boot()),
             stands_by: self.second_shore.leads(),
-            log_length: cluster.log.length(),
+            // The others take a shore that is level with them to have merged.
+            log_length: if cluster.shared_up_to.is_some() { cluster.log.length() } else { 0 },
             trouble: self.own_trouble(),
         })
     }

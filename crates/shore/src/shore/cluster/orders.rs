@@ -14,7 +14,11 @@ use driftnet_node::{Output, Ticket, Unconfirmed};
 use driftnet_release::{Record, Verified};
 
 use crate::{
-    log::{AuditAction, Author, Entry, Proposal, shared::Item},
+    log::{
+        AuditAction, Author, Entry, Proposal,
+        seal::{MemberIds, NO_MEMBER},
+        shared::Item,
+    },
     orders::Refusal,
     shore::Shore,
     timers::{COMMIT_TIMEOUT, LONGEST_RUSH, LULL},
@@ -83,8 +87,13 @@ impl Shore {
     }
 
     fn seal_draft(&mut self) {
+        let members = self.cluster().log.seals.members.clone();
+        self.seal_draft_for(&members);
+    }
+
+    fn seal_draft_for(&mut self, members: &MemberIds) {
         let name = self.node.rng().u32(..);
-        self.cluster().log.seal_draft(name);
+        self.cluster().log.seal_draft(members, name);
     }
 
     pub(super) fn handle_draft_committed(&mut self) {
@@ -107,6 +116,10 @@ impl Shore {
         let (now, cluster) = (self.now, self.cluster());
         cluster.orders.rush.follow(now, cluster.log.length());
         cluster.orders.proposed.take_if(|_| !cluster.log.has_draft());
+        if cluster.log.seals.seems_whole() && cluster.log.is_in_touch(now) && !cluster.log.has_draft() {
+            self.propose(Vec::new());
+            self.seal_draft_for(&[NO_MEMBER].into());
+        }
         let is_shared = self.share();
         if is_shared && self.cluster().log.failure.is_none() && self.is_seal_due() {
             self.propose(Vec::new());

@@ -33,6 +33,7 @@ impl Shore {
         match reply.and_then(Page::decode) {
             Err(why) => self.cluster().log.handle_failure(why),
             Ok(page) => {
+                self.note_lack_of_a_past(&page);
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 self.cluster().note_origin_of(&page);
@@ -45,30 +46,11 @@ impl Shore {
                 let cluster = self.cluster();
                 if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
                     cluster.has_read_log = true;
-                    self.retract_restore();
+                    self.compare_past_with_log();
                 }
             }
         }
         self.review_peers();
-    }
-
-    /// A shore that was restored, or lost its data folder, has lost nothing if the others have kept the log. Its restore
-    /// then must not pause their rollouts or suspend their tokens. But a log that was filled from some shore's disk, and that
-    /// this shore never joined, may be as old as the backup.
-    fn retract_restore(&mut self) {
-        let Some(cluster) = &self.cluster else { return };
-        let holds_all_orders = !cluster.vouching.was_filled_with_orders
-            && self
-                .log
-                .split()
-                .0
-                .iter()
-                .all(|it| !it.grants_something() || cluster.log.contains(&it.basis.note));
-        if !cluster.log.joined.contains(&self.node.id()) && !holds_all_orders {
-            return;
-        }
-        self.volumes.discard(self.log.retract_restores(|note| cluster.log.contains(note)));
-        self.state.follow(&self.log, &mut self.revision);
     }
 
     fn take_in(&mut self, items: &[Item]) {
@@ -100,19 +82,16 @@ impl Shore {
         cluster.shared_up_to == Some(self.mark(cluster))
     }
 
-    /// Whether this shore and every other have given the shared log all that they have.
-    pub(crate) fn have_all_merged(&self) -> bool {
-        self.cluster.as_ref().is_some_and(|it| self.has_shared_all(it)) && self.unmerged_shores().is_none()
+    /// Whether this is one of several shores, and neither it nor their log has anything that the other lacks.
+    pub(crate) fn is_level_with_log(&self) -> bool {
+        self.cluster
+            .as_ref()
+            .is_some_and(|it| it.log.is_in_touch(self.now) && !it.log.has_draft() && self.has_shared_all(it))
     }
 
     /// Whether a snapshot of the state may be entered now. Any shore may need one, for an entry that only it has.
     pub(crate) fn may_sum_up(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| {
-            it.log.is_in_touch(self.now)
-                && !it.log.has_draft()
-                && self.desk.queue.is_empty()
-                && self.has_shared_all(it)
-        })
+        self.cluster.is_none() || self.is_level_with_log() && self.desk.queue.is_empty()
     }
 
     fn mark(&self, cluster: &Cluster) -> Mark {

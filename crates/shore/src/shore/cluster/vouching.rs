@@ -4,27 +4,30 @@
 //! then be the only one that has the last pause or release. The doubt ends with a new seal, which a shore writes once every
 //! shore has given the log what it knows, or the operator has vouched for it.
 //!
+//! A shore that is new or restored cannot give what the one before it knew. So it comes with the entry of a restore, and
+//! takes that back only if the log is not in doubt.
+//!
 //! A shore that has started takes no token until it has read the log. If that may lack a revocation, most shores must have
 //! merged too. To wait for all would end the API, and its rollbacks, for as long as one is broken.
 
 use std::{collections::BTreeSet, mem};
 
 use driftnet_base::Time;
+use driftnet_node::Urgency;
 use driftnet_release::BoatId;
+use driftnet_store::Noted;
 
 use super::Cluster;
 use crate::{
     findings::{Trouble, Unproven},
     log::{AuditAction, Entry, seal::Seal, shared::Page},
-    shore::Shore,
+    shore::{Shore, recovery::entry_of_restore},
     timers::{HELLO_INTERVAL, ROLLBACK_SHARE_TIMEOUT},
 };
 
 #[derive(Default)]
 pub(super) struct Vouching {
     was_filled_with_tokens: bool,
-    /// Whether the log got any token or rollout from some shore's disk.
-    pub was_filled_with_orders: bool,
     /// Whether the shore that filled the log had shared another before.
     was_refilled: bool,
     /// Whether the seal was broken at the last review.
@@ -47,8 +50,9 @@ impl Cluster {
         self.vouching.merged.extend(&page.mergers);
         let filling = if self.log.is_complete { &[] } else { &page.items[..page.filling] };
         for entry in filling.iter().flat_map(|item| &item.note).map(Entry::from_note) {
-            self.vouching.was_refilled |= entry.basis.is_shared || entry.basis.sharing.is_some();
-            self.vouching.was_filled_with_orders |= entry.grants_something();
+            // A shore that has caught up by itself since it last shared a log stands alone, and lacks nothing.
+            self.vouching.was_refilled &= entry.action != AuditAction::CaughtUp;
+            self.vouching.was_refilled |= entry.was_shared();
             let brings_tokens = entry.basis.snapshot.is_some_and(|it| !it.tokens.valid.is_empty())
                 || matches!(
                     entry.action,
@@ -74,6 +78,35 @@ impl Cluster {
 }
 
 impl Shore {
+    /// Call before the page is taken in, since a shore that then restarts would seem to have kept its records.
+    pub(super) fn note_lack_of_a_past(&mut self, page: &Page) {
+        let is_blank = self.log.split().0.is_empty() && !self.state.branches.awaits_catching_up();
+        if is_blank && page.first_writer.is_some() && !self.cluster().has_read_log {
+            let note =
+                self.log.note_for(entry_of_restore(self.clock.unix_s(self.now), self.newest_version()));
+            // Nobody is told of the entry, which is as a rule taken back at once.
+            self.log.commit(&note);
+            self.state.follow(&self.log, &mut self.revision);
+            self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+        }
+    }
+
+    /// Call when this run has first read the log to its end. Either of the two may have lost what the other has.
+    pub(super) fn compare_past_with_log(&mut self) {
+        let Some(cluster) = &mut self.cluster else { return };
+        let has_joined = cluster.log.joined.contains(&self.node.id());
+        // An earlier volume may be of a log that has since been filled again.
+        let volume = self.log.split().0.iter().rev().take_while(|it| it.basis.snapshot.is_none());
+        cluster.log.seals.was_put_back |=
+            has_joined && volume.filter(|it| it.was_shared()).any(|it| !cluster.log.contains(&it.basis.note));
+        if !cluster.is_log_in_doubt() {
+            // A backup of a shore that never joined this log is of an earlier log.
+            let stands = |it: &Entry| !has_joined || cluster.log.contains(&it.basis.note);
+            self.volumes.discard(self.log.retract_restores(stands));
+            self.state.follow(&self.log, &mut self.revision);
+        }
+    }
+
     /// Whether this shore has every revocation from before its start.
     pub(crate) fn knows_of_revocations(&self) -> bool {
         self.cluster.as_ref().is_none_or(|it| it.vouching.takes_tokens)
@@ -96,6 +129,11 @@ impl Shore {
     pub(super) fn review_vouching(&mut self) {
         let is_read = |it: &&mut Cluster| it.log.is_complete && it.log.current_as_of.is_some();
         let Some(cluster) = self.cluster.as_mut().filter(is_read) else { return };
+        if !self.state.branches.awaits_catching_up() {
+            self.recovery.note_no_restore(self.now);
+            // A whole log has every stage, which a lone shore can be sure of only by asking a boat.
+            self.recovery.has_met_a_boat |= !cluster.is_log_in_doubt();
+        }
         let (seal, Cluster { vouching, log, .. }) = (cluster.log.seals.state(), &mut *cluster);
         if !mem::replace(&mut vouching.was_broken, seal == Seal::Broken) && seal == Seal::Broken {
             (vouching.merged, vouching.in_step) = Default::default();

@@ -13,6 +13,7 @@ use driftnet_base::Time;
 use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
+pub(crate) use self::restore::entry_of_restore;
 pub use self::restore::notes_of_restore;
 use crate::{
     log::{AuditAction, Entry, Position},
@@ -41,7 +42,7 @@ impl Recovery {
         Self {
             has_met_a_boat: false,
             has_neighbours_since: None,
-            catching_up: restore::CatchingUp::new(entries),
+            catching_up: restore::CatchingUp::default(),
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),

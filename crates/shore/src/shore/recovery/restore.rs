@@ -1,14 +1,14 @@
 //! A shore that is made from a backup, or in another's place. It knows nothing of the orders and records that came after.
 //!
-//! It has caught up once a shore that kept its own records has merged them. With no such shore, it needs a boat with the
-//! very same records, and fresh reports from most boats, of which none names a later version. One boat is not enough, since
-//! it may have been away since the backup.
+//! It has caught up once it has met a boat with the very same records, and has fresh reports from most boats, of which none
+//! names a later version. Neither one boat nor another shore is enough, since either may have been away since the backup.
 //!
 //! The log tells of the restore, and says when shore has caught up, so a restart in between changes nothing.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use driftnet_base::Time;
 use driftnet_release::{TrackName, Version};
 
 use super::Recovery;
@@ -32,28 +32,25 @@ pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>,
     // Zero is the first term's ID.
     log.open_term(name.max(1), state.branches.heads());
     let pause = |&(track, version): &_| Entry { track, ..Entry::new(unix_s, version, AuditAction::Paused) };
+    let entries = [entry_of_restore(unix_s, newest)].into_iter().chain(paused.iter().map(pause));
+    (entries.map(|entry| log.note_for(entry)).collect(), paused)
+}
+
+pub(crate) fn entry_of_restore(unix_s: u64, newest: Version) -> Entry {
     let mut restored = Entry::new(unix_s, newest, AuditAction::Restored);
     restored.basis.suspends_tokens = true;
-    let entries = [restored].into_iter().chain(paused.iter().map(pause));
-    (entries.map(|entry| log.note_for(entry)).collect(), paused)
+    restored
 }
 
 /// What this run has found towards the proof.
 #[derive(Default)]
 pub(super) struct CatchingUp {
-    /// Any restore that this shore reads of is another's.
-    has_kept_its_own: bool,
+    /// A report that came earlier may be older than what a lost shore had confirmed.
+    since: Time,
     has_equal_records: bool,
-    /// How many boats have reported since the start, and know of no later version.
+    /// How many boats have reported, and know of no later version.
     agreeing: usize,
     is_proven: bool,
-}
-
-impl CatchingUp {
-    pub fn new(entries: &[Entry]) -> Self {
-        let has_kept_its_own = !entries.is_empty() && !State::of(entries).branches.awaits_catching_up();
-        Self { has_kept_its_own, ..Self::default() }
-    }
 }
 
 impl Recovery {
@@ -62,10 +59,9 @@ impl Recovery {
         (self.has_met_a_boat, self.catching_up.has_equal_records) = (true, true);
     }
 
-    /// A shared log with no open restore has every stage, which a lone shore can be sure of only by asking a boat.
-    pub fn note_whole_log(&mut self) {
-        self.has_met_a_boat = true;
-        self.catching_up = CatchingUp { has_kept_its_own: true, ..CatchingUp::default() };
+    /// Call while the shared log has no open restore. What was found for an earlier one says nothing of the next.
+    pub fn note_no_restore(&mut self, now: Time) {
+        self.catching_up = CatchingUp { since: now, ..CatchingUp::default() };
     }
 }
 
@@ -95,7 +91,9 @@ impl Shore {
         self.on_each_track(|shore| {
             let ledger = shore.node.ledger_of(shore.track);
             let newest = shore.newest_version();
-            for report in boats.iter().filter_map(|boat| shore.reports.since_start(boat.id)) {
+            let age = shore.now - shore.recovery.catching_up.since;
+            let fresh = boats.iter().filter(|boat| shore.reports.silence(boat.id, shore.now) <= Some(age));
+            for report in fresh.filter_map(|boat| shore.reports.since_start(boat.id)) {
                 let named = report.state.newest;
                 heard.insert(report.boat);
                 ahead.extend(
@@ -104,10 +102,9 @@ impl Shore {
                 );
             }
         });
-        let (have_all_merged, found) = (self.have_all_merged(), &mut self.recovery.catching_up);
+        let found = &mut self.recovery.catching_up;
         found.agreeing = heard.len() - ahead.len();
-        let by_boats = found.has_equal_records && 2 * found.agreeing > boats.len();
-        found.is_proven |= ahead.is_empty() && (by_boats || found.has_kept_its_own && have_all_merged);
+        found.is_proven |= ahead.is_empty() && found.has_equal_records && 2 * found.agreeing > boats.len();
         self.recovery.has_met_a_boat |= found.is_proven;
     }
 
@@ -141,9 +138,9 @@ impl Shore {
             return;
         }
         self.seek_proof();
-        let CatchingUp { is_proven, has_kept_its_own, .. } = self.recovery.catching_up;
-        // The shore in charge may be the restored one, which cannot know what another has kept.
-        let may_say_so = is_proven && (has_kept_its_own || self.is_in_charge());
+        // The shore in charge may have no boat in range.
+        let may_say_so =
+            self.recovery.catching_up.is_proven && (self.is_in_charge() || self.is_level_with_log());
         if may_say_so && !self.on_any_track(|shore| shore.owed_rollback().is_some()) {
             self.write_down(self.newest_version(), AuditAction::CaughtUp, None);
         }
