@@ -106,7 +106,6 @@ fn a_rollout_outlives_the_disks_of_two_shores() {
 }
 
 #[test]
-#[ignore = "an open bug that depends on timing: journal/bugs/16.27"]
 fn even_if_etcds_last_member_is_killed_before_it_is_forced() {
     lose_the_disks_of_two_shores(&["--force-a-killed-etcd"]);
 }

@@ -6,6 +6,7 @@
 //! | `head` | The log's [`Head`]. Each append compares and replaces it in one transaction. |
 //! | `leader` | The number of the shore that leads, on a lease. |
 
+mod levelling;
 mod probes;
 mod replies;
 
@@ -55,6 +56,8 @@ pub(crate) struct Etcd {
     misses: usize,
     listed: Option<Listed>,
     probes: Probes,
+    /// The last head that this shore has written again, since the log was rebuilt.
+    levelled: Option<Head>,
 }
 
 /// The IDs of etcd's members, as they were after the answer with this header.
@@ -91,6 +94,7 @@ impl Etcd {
             page: 1,
             misses: 0,
             listed: None,
+            levelled: None,
         })
     }
 
@@ -111,14 +115,16 @@ impl Etcd {
         let answer: Transacted = self.call("kv/txn", &self.transaction(request)?)?;
         let members = Members { ids: self.member_ids(answer.header.clone())?, silent: self.probes.silent() };
         let [head, batches, leader] = answer.reads()?;
+        let head = head.first().map_or(Ok(Head::default()), |head| postcard::from_bytes(&head.value))?;
+        if request.is_rebuilt && self.levelled != Some(head) {
+            self.level_members(head)?;
+        }
+        self.levelled = request.is_rebuilt.then_some(head);
         let in_order =
             (request.head.length..).zip(batches).take_while(|(at, it)| it.key == self.batch_key(*at));
         Ok(LogReply {
             batches: in_order.map(|(_, batch)| batch.value.into()).collect(),
-            head: match head.first() {
-                Some(head) => postcard::from_bytes(&head.value)?,
-                None => Head::default(),
-            },
+            head,
             leader: self.elect(leader.first(), request.wants_lead)?,
             members,
         })

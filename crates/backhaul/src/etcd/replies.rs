@@ -37,8 +37,8 @@ pub struct Member {
 
 #[derive(Deserialize)]
 enum Response {
-    #[serde(rename = "response_put")]
-    Put(IgnoredAny),
+    #[serde(rename = "response_put", alias = "response_delete_range")]
+    Write(IgnoredAny),
     #[serde(rename = "response_range")]
     Range(Range),
 }

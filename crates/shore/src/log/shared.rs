@@ -11,7 +11,7 @@ use driftnet_base::Time;
 use driftnet_release::{BoatId, Hash};
 use serde::{Deserialize, Serialize};
 
-use super::seal::{MemberIds, Seals};
+use super::seal::{MemberIds, Seal, Seals};
 use crate::timers::{LEASE, LOG_READ_INTERVAL};
 
 /// Names a log's whole contents.
@@ -38,6 +38,8 @@ pub struct LogRequest {
     pub append: Option<Bytes>,
     /// Whether to take the lead if it is free, and to renew it if this shore has it.
     pub wants_lead: bool,
+    /// The log has lost most of its members, so the driver must see to it that those it has now agree.
+    pub is_rebuilt: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -210,7 +212,8 @@ impl SharedLog {
         self.sent_at = Some(now);
         self.read_at = now + LOG_READ_INTERVAL;
         self.is_draft_sent = self.has_draft();
-        Some(LogRequest { head: self.head, append: self.draft.clone(), wants_lead })
+        let is_rebuilt = self.seals.state() == Seal::Broken;
+        Some(LogRequest { head: self.head, append: self.draft.clone(), wants_lead, is_rebuilt })
     }
 
     pub fn handle_failure(&mut self, why: String) {
