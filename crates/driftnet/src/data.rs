@@ -10,9 +10,9 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use driftnet_node::LedgerError;
-use driftnet_release::{Direct, Summary, TrackName, Trust};
+use driftnet_release::{Direct, Summary, TrackName, Trust, Version};
 use driftnet_store::{
-    Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
+    Contents, Disk, Done, Job, Kept, Noted, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
     check_format,
 };
 
@@ -23,7 +23,7 @@ use crate::{
     identity, kept_slots,
     lock::Lock,
     notify, owner,
-    replica::{Replica, Replicas, last_second::Last},
+    replica::{Replica, Replicas, last_second::Last, whereabouts::Whereabouts},
     timed,
     unsaved::Unsaved,
 };
@@ -66,6 +66,8 @@ impl Data {
             Remembered { is_another, ..remembered.unwrap_or_else(Remembered::unread) }
         };
         let reading = timed::begin(read).ok();
+        let whereabouts = if is_aboard { None } else { whereabouts(config) };
+        whereabouts.iter().try_for_each(Whereabouts::check)?;
         let is_lost = has_lost_its_charter(&config.data);
         let is_shore = is_lost && identity::roster_path(&config.identity).exists();
         let timeout = if is_shore { timeout.max(LAST_COPY_TIMEOUT) } else { timeout };
@@ -74,13 +76,45 @@ impl Data {
         let mut remembered = in_time.unwrap_or_else(Remembered::unread);
         remembered.entries.extend(anchor::chain(config).into_iter().map(Kept::Record));
         remembered.entries.extend(Unsaved::of(config).read());
-        if is_lost && let Some(trust) = lost_charter(config, &remembered, is_shore) {
+        let may_be_unmounted = is_shore && !whereabouts.is_some_and(|it| it.are_known_to_be_mounted());
+        if is_lost
+            && let Some(trust) =
+                lost_charter(config, &remembered, may_be_unmounted || is_shore && remembered.is_unread)
+        {
             found_again(&config.data, &trust, is_shore.then_some(&remembered))?;
         }
         let disk = Arc::new(DeadlineDisk::new(data.disk(), OPENING_WRITES_TIMEOUT));
         let data = Self::open_with(&config.data, disk.clone(), Some(second_disk), remembered)?;
         disk.clear_deadline();
         Ok(Self { late, ..data })
+    }
+
+    /// Opens both places for shore's daemon. If both have been copied back, that is a restore.
+    pub fn open_ashore(config: &Config) -> Result<Self> {
+        let was_lost = has_lost_its_charter(&config.data);
+        let mut data = Self::open_both(config, SECOND_PLACE)?;
+        let Some(mut whereabouts) = whereabouts(config) else { return Ok(data) };
+        if whereabouts.are_copies() && !was_lost {
+            tracing::warn!("both of shore's places are copies, which may be old, so it counts as restored");
+            data.mark_restored()?;
+            drop(data);
+            data = Self::open_both(config, SECOND_PLACE)?;
+        }
+        if let Err(error) = timed::briefly(move || whereabouts.note()) {
+            tracing::warn!(error = format!("{error:#}"), "shore cannot note where its disks are");
+        }
+        Ok(data)
+    }
+
+    /// Tells a shore that another came before it. Returns the versions whose rollouts that pauses.
+    pub fn mark_restored(&self) -> Result<Vec<(TrackName, Version)>> {
+        let name = getrandom::u32()?;
+        let (notes, paused) = driftnet_shore::notes_of_restore(&self.contents.notes, notify::unix_s(), name);
+        let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
+        let Done::SaveOrders(saved) = self.store.run(Job::SaveOrders { sure, refusable: Vec::new() }) else {
+            unreachable!("a job is answered in kind")
+        };
+        Ok(saved.map(|_| paused)?)
     }
 
     /// Opens both places for a boat's daemon, which has the radio. If the boat has no charter anywhere, it asks its
@@ -142,6 +176,12 @@ pub fn of_track(contents: &Contents, track: TrackName) -> Result<&Contents, Ledg
     contents.of(track).ok_or_else(|| LedgerError::no_such_track(track, &contents.trust))
 }
 
+/// `None` if a disk is slow, which a folder under a mount point is not.
+fn whereabouts(config: &Config) -> Option<Whereabouts> {
+    let config = config.clone();
+    timed::briefly(move || Ok(Whereabouts::find(&config))).ok()
+}
+
 fn has_lost_its_charter(data: &Path) -> bool {
     matches!(Store::charter(&RealDisk::new(data)), Err(StoreError::NotProvisioned)) && data.is_dir()
 }
@@ -161,11 +201,10 @@ fn found_again(data: &Path, trust: &Trust, shore: Option<&Remembered>) -> Result
 }
 
 /// The charter for a data folder that has none: the second place's, if the station's licence shows it to be its fleet's,
-/// and a boat's own copy if that place has none either. Shore takes none then: both may be disks that are not yet mounted,
-/// and would hide every order that it had confirmed.
-fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Option<Trust> {
+/// or else the station's own copy, unless it `needs_second`.
+fn lost_charter(config: &Config, remembered: &Remembered, needs_second: bool) -> Option<Trust> {
     let Some(charter) = remembered.charter.clone() else {
-        return anchor::charter(config).filter(|_| !is_shore);
+        return anchor::charter(config).filter(|_| !needs_second);
     };
     anchor::fits(config, &charter, records_in(remembered)).then_some(charter)
 }

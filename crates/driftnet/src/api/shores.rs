@@ -209,7 +209,8 @@ impl Shores {
         time_limit: Duration,
     ) -> Result<Reply> {
         let (mut writer, body) = BodyWriter::new(self.runtime.clone(), time_limit);
-        let posting = self.runtime.spawn(async move { (link.post(body).await, link) });
+        let is_poll = matches!(call.request, Request::Status);
+        let posting = self.runtime.spawn(async move { (link.post(body, is_poll).await, link) });
         // A shore that refuses a bundle stops reading it, and one that gets only a part says so. Its reply tells more than
         // an error here would.
         let _ = wire::send(&mut writer, call).and_then(|()| io::copy(upload, &mut writer));
@@ -277,7 +278,7 @@ impl Link {
             request: Request::About,
             patience: Default::default(),
         };
-        let reply = match self.post(wire::encode(&call).into()).await? {
+        let reply = match self.post(wire::encode(&call).into(), false).await? {
             Ok(replies) => wire::receive(&mut &body::to_bytes(replies, SMALL_BODY).await?[..], u32::MAX)?,
             Err(refusal) => refusal,
         };
@@ -289,18 +290,19 @@ impl Link {
         }
     }
 
-    /// Returns the body that holds the station's replies, or else the web server's own refusal.
-    async fn post(&mut self, body: Body) -> Result<Result<Body, Reply>> {
+    /// Returns the body that holds the station's replies, or else the web server's own refusal. A poll that found
+    /// no room is only unanswered, and can be asked again.
+    async fn post(&mut self, body: Body, is_poll: bool) -> Result<Result<Body, Reply>> {
         let request = http::Request::post(CONTROL_PATH)
             .header(header::HOST, self.url.0.as_str())
             .header(header::AUTHORIZATION, &self.authorization)
             .body(body)?;
         self.sender.ready().await?;
         let response = self.sender.send_request(request).await?.map(Body::new);
-        if response.status().is_success() {
-            Ok(Ok(response.into_body()))
-        } else {
-            refusal(response).await.map(Err)
+        match response.status() {
+            status if status.is_success() => Ok(Ok(response.into_body())),
+            StatusCode::TOO_MANY_REQUESTS if is_poll => bail!("this token has too many requests under way"),
+            _ => refusal(response).await.map(Err),
         }
     }
 }

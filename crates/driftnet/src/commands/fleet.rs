@@ -21,7 +21,7 @@ use driftnet_release::{
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, new_model::NewModel, restored, shores::ShoreNames, terminal::busy};
+use super::{Format, carry, new_model::NewModel, shores::ShoreNames, terminal::busy};
 use crate::{
     BundleReader, BundleWriter, config,
     data::Data,
@@ -138,7 +138,7 @@ impl NewShore {
         fleet.hand_on_first_deltas(&station.path().join(config::DATA))?;
         let replaces = has_shore && !joins;
         if replaces {
-            restored::mark(&Data::open(&station.path().join(config::DATA))?)?;
+            Data::open(&station.path().join(config::DATA))?.mark_restored()?;
         }
         if is_new {
             shores.save(&fleet)?;

@@ -4,28 +4,13 @@
 use std::{thread, time::Instant};
 
 use anyhow::{Error, Result};
-use driftnet_release::{TrackName, Version};
 use driftnet_shore::{FleetView, Patience, Refusal, Unproven};
-use driftnet_store::{Done, Job, Noted};
 
 use super::{terminal::warn, timers};
 use crate::{
     control::{Client, Refused},
-    data::Data,
-    notify,
     status::StationStatus,
 };
-
-/// Tells a new shore that another came before it. Returns the versions whose rollouts that pauses.
-pub fn mark(data: &Data) -> Result<Vec<(TrackName, Version)>> {
-    let name = getrandom::u32()?;
-    let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s(), name);
-    let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
-    let Done::SaveOrders(saved) = data.store.run(Job::SaveOrders { sure, refusable: Vec::new() }) else {
-        unreachable!("a job is answered in kind")
-    };
-    Ok(saved.map(|_| paused)?)
-}
 
 /// Why the view may be old. A shore on 0.2.0 gives no such mark, but says that it was restored or has no majority.
 pub fn doubt_of(fleet: &FleetView) -> Option<Unproven> {

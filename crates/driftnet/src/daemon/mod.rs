@@ -168,7 +168,7 @@ fn start(
     let backhaul = backhaul::start(config, id, &charter, post.clone())?;
     let (about, access) = (About::of(config, role == Role::Shore)?, Access::default());
     let dashboard = web::start(config, role == Role::Shore, &access);
-    let note = (role == Role::Shore).then(|| Note::read(&replicas));
+    let note = (role == Role::Shore).then(|| Note::read(config));
     let tracks = Vec::from_iter(contents.trust.tracks());
     let (leases, holds) = lease::LeaseWriter::start(&replicas, &tracks, &post)?;
     let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.is_some(), &post)

@@ -39,7 +39,7 @@ pub fn guard<T>(
     start: impl FnOnce(&Config, DetectorRecord, Data) -> Result<T>,
 ) -> Result<T> {
     if role == Role::Shore {
-        return start(config, DetectorRecord::default(), Data::open_both(config, SECOND_PLACE)?);
+        return start(config, DetectorRecord::default(), Data::open_ashore(config)?);
     }
     if let Some(trust) = anchor::charter(config) {
         driftnet_store::keep_memos_of(trust.bytes().clone());

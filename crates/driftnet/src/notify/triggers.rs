@@ -257,7 +257,8 @@ impl Triggers {
 /// The backup may be older than the route, which then cannot know what it has told.
 fn was_just_restored(fleet: &FleetView, unix_s: u64) -> bool {
     let latest = fleet.audit.iter().rev().find_map(|entry| match entry.action {
-        AuditAction::Restored => Some(true),
+        // A shore that came with no entries has all its history from the others, which have told it.
+        AuditAction::Restored => Some(entry.serial > 1 || fleet.shores.is_empty()),
         AuditAction::CaughtUp if entry.unix_s <= unix_s => Some(false),
         _ => None,
     });

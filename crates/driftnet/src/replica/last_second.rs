@@ -12,7 +12,8 @@ use std::{
 
 use anyhow::Result;
 
-use super::{Replica, ReplicaId, Replicas};
+use super::{Replica, ReplicaId, Replicas, whereabouts::Whereabouts};
+use crate::config::Config;
 
 const FILE: &str = "last-second";
 /// A medium may be mounted at any time.
@@ -56,12 +57,12 @@ impl Last {
 /// What the note says now.
 pub struct Note {
     last: Last,
-    replicas: Replicas,
+    config: Config,
 }
 
 impl Note {
-    pub fn read(replicas: &Replicas) -> Self {
-        Self { last: Last::noted_in(&replicas.data), replicas: replicas.clone() }
+    pub fn read(config: &Config) -> Self {
+        Self { last: Last::noted_in(&Replica::at(&config.data)), config: config.clone() }
     }
 
     /// Keeps the note true, on a thread of its own since either disk may hang. It begins when it is told to: until shore
@@ -70,9 +71,11 @@ impl Note {
         let (begin, told) = mpsc::channel();
         let follow = move || {
             let Ok(()) = told.recv() else { return };
+            let mut whereabouts = Whereabouts::find(&self.config);
             loop {
                 // The store reports a disk that fails, and the next look tries again.
                 let _ = self.update(&charter);
+                let _ = whereabouts.follow_second();
                 thread::sleep(MOUNT_POLL_INTERVAL);
             }
         };
@@ -81,7 +84,7 @@ impl Note {
     }
 
     fn update(&mut self, charter: &[u8]) -> Result<()> {
-        let Replicas { data, second } = &self.replicas;
+        let Replicas { data, second } = Replicas::of(&self.config);
         let Some(id) = second.id()? else { return Ok(()) };
         // The note comes first, because a write to the second place may hang.
         if self.last != Last::Used(id.clone()) {

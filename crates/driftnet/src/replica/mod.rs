@@ -14,6 +14,7 @@ pub mod boot_clock;
 mod id;
 pub mod last_second;
 mod mirror;
+pub mod whereabouts;
 
 use std::{
     fs, io,

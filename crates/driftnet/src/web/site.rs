@@ -55,6 +55,8 @@ pub enum Lane {
     Prelude,
     Order,
     Question,
+    /// The questions that wait for etcd as long as an order would.
+    Wait,
     Transfer,
 }
 

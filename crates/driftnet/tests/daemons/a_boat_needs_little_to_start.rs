@@ -177,21 +177,19 @@ fn it_then_rolls_back_alone_and_publishes_once_it_has_met_a_boat() {
     harbour.at_shore("backup copy");
 }
 
-/// V35. It could confirm a rollback that the disks then hide.
+/// V35. They may be mount points, and it could confirm a rollback that the disks then hide.
 #[test]
-fn shore_waits_while_neither_of_its_disks_is_mounted() {
+fn shore_waits_on_two_empty_places_if_it_has_not_noted_where_they_were() {
     let mut harbour = after_a_power_cut();
     harbour.stop("shore", Signal::KILL);
-    harbour.copy("auk/identity/charter", "shore/identity/charter");
+    _ = fs::remove_file(harbour.path("shore/places.json"));
     empty(&harbour, &["shore/data", "shore/second"]);
     let said = harbour.run("recover --config shore/driftnet.toml").stderr;
     assert!(String::from_utf8_lossy(&said).contains("no readable charter"), "V35");
     harbour.refused("shore --config shore/driftnet.toml", &["no readable charter"]);
 }
 
-/// Z32. To shore, this is the same as the last.
 #[test]
-#[should_panic(expected = "it cannot start")]
 fn with_both_places_empty_shore_learns_all_from_a_boat() {
     let mut harbour = after_a_power_cut();
     harbour.stop("shore", Signal::KILL);

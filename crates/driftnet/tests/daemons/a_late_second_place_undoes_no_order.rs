@@ -71,6 +71,25 @@ fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
 }
 
 #[test]
+fn nor_does_it_take_a_token_before_it_knows_whether_that_was_revoked() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    harbour.open_api("shore", "");
+    harbour.start_with("shore", disk.driftnet());
+    let [leaked, kept] = ["leaked", "kept"].map(|name| harbour.holder(name, "admin"));
+    order_in_second_place_only(&mut harbour, &disk, "token revoke leaked");
+
+    let late = disk.fault(Calls::READ, "shore/second/charter", Effect::Slow(Duration::from_secs(5)));
+    harbour.start_with("shore", disk.driftnet());
+    assert!(!leaked.run("status").status.success(), "the revoked token works");
+    assert!(late.struck() > 0);
+    harbour.wait_until("it takes tokens", || kept.run("status").status.success());
+
+    let _dead = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    restart(&mut harbour, &disk);
+    harbour.wait_until("it gives a dead disk up", || kept.run("status").status.success());
+}
+
+#[test]
 fn nor_while_the_medium_that_its_link_names_is_missing() {
     let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
     fs::create_dir_all(harbour.path("card/second")).unwrap();

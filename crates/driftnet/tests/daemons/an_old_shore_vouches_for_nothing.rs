@@ -1,6 +1,6 @@
 //! What the commands and the API say at a shore that cannot prove that it is current.
 
-use std::{fs, process::Command, thread};
+use std::{fs, process::Command, thread, time::Duration};
 
 use rustix::process::Signal;
 
@@ -76,6 +76,21 @@ fn a_shore_that_has_just_lost_etcd_gives_no_answer_but_a_rollback() {
 
     harbour.ok("rollback 2 --config shore-west/driftnet.toml");
     assert_eq!(wait(2), Some(3));
+}
+
+#[test]
+fn more_waits_than_a_token_has_room_for_all_hear_of_its_rollback() {
+    let coast = Coast::running();
+    coast.harbour.publish(2);
+    coast.harbour.at_shore("rollout 2 --stages 100 --soak 1h");
+    let job = coast.harbour.holder("ci", "release");
+    coast.signal_etcd(Signal::STOP);
+    thread::scope(|scope| {
+        let waits = [(); 12].map(|()| scope.spawn(|| job.run("rollout 2 wait --timeout 3m").status.code()));
+        thread::sleep(Duration::from_secs(2));
+        job.ok("rollback 2");
+        assert_eq!(waits.map(|wait| wait.join().unwrap()), [Some(3); 12]);
+    });
 }
 
 #[test]

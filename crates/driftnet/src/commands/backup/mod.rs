@@ -26,7 +26,7 @@ use driftnet_store::{Contents, Done, Job, Kept, RECORDS, RealDisk, Remembered, S
 use serde_json::json;
 
 use super::{
-    ClientArgs, Format, restored,
+    ClientArgs, Format,
     terminal::{busy, warn},
     timers,
 };
@@ -141,7 +141,7 @@ impl Restore {
         }
 
         gaps::api_files(draft.path()).into_iter().for_each(warn);
-        let paused = restored::mark(&data)?;
+        let paused = data.mark_restored()?;
         draft.finish()?;
         let mut text =
             format!("Restored {}. Stop any other shore, then run `driftnet shore` there.", summary(&data));

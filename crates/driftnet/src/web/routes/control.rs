@@ -1,6 +1,7 @@
 //! The route behind `--shore`. It carries the control socket's own messages, so every command works through it.
 
 use axum::body::Body;
+use driftnet_shore::Patience;
 use tokio::task;
 
 use super::transfers::upload;
@@ -24,7 +25,7 @@ pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpE
         task::spawn_blocking(|| panics::contain(read_call))
             .await??
             .map_err(|error| HttpError::bad_request(format!("{error:#}")))?;
-    let relay = holder.stream(lane(&request), move |station, out| {
+    let relay = holder.stream(lane(&request, patience), move |station, out| {
         let reply = wire::in_pieces(out, |download| {
             station.on_track(track).with_patience(patience).relay(request, &mut input, download)
         })?;
@@ -33,13 +34,31 @@ pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpE
     relay.await
 }
 
-fn lane(request: &Request) -> Lane {
+fn lane(request: &Request, patience: Patience) -> Lane {
     match request {
         Request::About | Request::Outline => Lane::Prelude,
+        Request::Status => match patience {
+            Patience::None => Lane::Prelude,
+            Patience::Brief => Lane::Question,
+            Patience::Full => Lane::Wait,
+        },
         Request::Order(order) => super::orders::lane(order),
         Request::Submit | Request::Amend | Request::Delta(_) | Request::Model(_) | Request::Backup => {
             Lane::Transfer
         }
         _ => Lane::Question,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_question_of_a_rollback_shares_a_lane_with_one_that_waits_for_etcd() {
+        let waiting = [Patience::Brief, Patience::Full].map(|patience| lane(&Request::Status, patience));
+        for request in [Request::About, Request::Outline, Request::Status] {
+            assert!(!waiting.contains(&lane(&request, Patience::None)));
+        }
     }
 }

@@ -33,7 +33,9 @@ impl Shore {
         match reply.and_then(Page::decode) {
             Err(why) => self.cluster().log.handle_failure(why),
             Ok(page) => {
-                self.note_lack_of_a_past(&page);
+                if page.items.iter().any(|item| item.note.is_some()) {
+                    self.note_lack_of_a_past();
+                }
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 self.cluster().note_origin_of(&page);
@@ -45,8 +47,8 @@ impl Shore {
                 self.forget_entered(was_in_touch);
                 let cluster = self.cluster();
                 if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
-                    cluster.has_read_log = true;
                     self.compare_past_with_log();
+                    self.cluster().has_read_log = true;
                 }
             }
         }

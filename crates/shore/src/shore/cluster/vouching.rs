@@ -78,10 +78,9 @@ impl Cluster {
 }
 
 impl Shore {
-    /// Call before the page is taken in, since a shore that then restarts would seem to have kept its records.
-    pub(super) fn note_lack_of_a_past(&mut self, page: &Page) {
-        let is_blank = self.log.split().0.is_empty() && !self.state.branches.awaits_catching_up();
-        if is_blank && page.first_writer.is_some() && !self.cluster().has_read_log {
+    /// Call before any entry is taken in, since a shore that then restarts would seem to have kept its records.
+    pub(super) fn note_lack_of_a_past(&mut self) {
+        if self.is_newcomer() && self.log.split().0.is_empty() && !self.state.branches.awaits_catching_up() {
             let note =
                 self.log.note_for(entry_of_restore(self.clock.unix_s(self.now), self.newest_version()));
             // Nobody is told of the entry, which is as a rule taken back at once.
@@ -99,7 +98,9 @@ impl Shore {
         let volume = self.log.split().0.iter().rev().take_while(|it| it.basis.snapshot.is_none());
         cluster.log.seals.was_put_back |=
             has_joined && volume.filter(|it| it.was_shared()).any(|it| !cluster.log.contains(&it.basis.note));
-        if !cluster.is_log_in_doubt() {
+        if cluster.is_log_in_doubt() {
+            self.note_lack_of_a_past();
+        } else {
             // A backup of a shore that never joined this log is of an earlier log.
             let stands = |it: &Entry| !has_joined || cluster.log.contains(&it.basis.note);
             self.volumes.discard(self.log.retract_restores(stands));
@@ -109,7 +110,7 @@ impl Shore {
 
     /// Whether this shore has every revocation from before its start.
     pub(crate) fn knows_of_revocations(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| it.vouching.takes_tokens)
+        self.cluster.as_ref().map_or(!self.awaits_second_place(), |it| it.vouching.takes_tokens)
     }
 
     pub(crate) fn unmerged_shores(&self) -> Option<Unproven> {

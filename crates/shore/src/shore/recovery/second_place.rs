@@ -72,6 +72,11 @@ impl Shore {
         }
     }
 
+    /// Whether the second place may yet answer. One that is dead must not end the API, and with it the pipelines' rollbacks.
+    pub(crate) fn awaits_second_place(&self) -> bool {
+        self.recovery.unsure_since.is_some_and(|since| self.now - since < SECOND_PLACE_TIMEOUT)
+    }
+
     /// Whether shore knows enough of its orders to sign a stage by itself. Fails once shore has waited too long to know.
     pub(crate) fn knows_its_orders(&self) -> Result<bool, Refusal> {
         match self.recovery.unsure_of(self.track) {
