@@ -40,7 +40,7 @@ pub use self::{
     keys::{Credentials, Membership, SigningRequest},
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, History, PastRollback, Token},
     orders::{
-        Addressees, Caller, HoldBack, Order, Picks, Plan, Refusal, Role, Rollout, Shown, Staging, TokenHash,
+        Addressees, Caller, Course, HeldShare, HoldBack, Named, Order, Pick, Picks, Plan, Refusal, Role, Rollout, Shown, Staging, TokenHash,
         Watch, rollback,
     },
     reports::Heard,

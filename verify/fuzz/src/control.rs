@@ -31,7 +31,7 @@ pub(crate) fn orders() -> [Order; 8] {
     let (version, picks) =
         (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()], ..Picks::default() });
     [
-        Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
+        Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks, named: None }),
         Order::Begin(version, Plan::default()),
         Order::Pause(version),
         Order::Resume(version),

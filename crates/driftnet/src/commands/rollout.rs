@@ -1,11 +1,11 @@
 //! A rollout that runs itself, and the operator's hand on it.
 
-use std::{collections::BTreeSet, process::ExitCode, time::Duration};
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Version, verdict::cohort_size};
-use driftnet_shore::{BoatView, FleetView, HoldBack, Order, Plan, Watch};
+use driftnet_shore::{Course, FleetView, HeldShare, Order, Plan};
 use humantime::format_duration;
 use serde::Deserialize;
 use serde_json::json;
@@ -30,7 +30,8 @@ pub struct Rollout {
     /// What to do with the rollout that is under way [default: begin one]
     #[arg(conflicts_with_all = ["stages", "gate", "Rules", "SelectionArgs", "HoldBackArgs"])]
     action: Option<Action>,
-    /// Show progress until it ends. Exits 0 if it is complete, 3 if recalled, 4 on --timeout and 5 if replaced
+    /// Show progress until it ends. Exits 0 if the last stage was healthy, 3 if recalled, 4 on --timeout, 5 if replaced,
+    /// and 9 if `promote` completed it
     #[arg(long)]
     wait: bool,
     /// Stop waiting after this long. The rollout goes on
@@ -46,14 +47,13 @@ pub struct Rollout {
 #[derive(Args, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PlanArgs {
-    /// Shares of the fleet, in percent, as in 3%,25% [default: 3,25,100]
+    /// Shares of the fleet, in percent, as in 3%,25% [default: those of its unfinished rollout, or else 3,25,100]
     #[arg(long, value_delimiter = ',')]
     #[schema(value_type = Option<Vec<f64>>)]
     stages: Option<Vec<Share>>,
-    /// After each stage, wait for `promote`
-    #[arg(long)]
-    #[serde(default)]
-    gate: bool,
+    /// After each stage, wait for `promote`. --gate=false ends that
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_possible_values = true)]
+    gate: Option<bool>,
     #[command(flatten)]
     #[serde(flatten)]
     rules: Rules,
@@ -66,11 +66,16 @@ pub struct PlanArgs {
 }
 
 impl PlanArgs {
-    pub fn parse(self, version: Version, shore: &Client) -> Result<Plan> {
-        let stages = self.stages.map_or_else(|| Ok(Plan::default().stages), |stages| percents(&stages))?;
-        let hold_back = self.hold_back.parse()?;
-        let (watch, picks) = self.rules.parse(self.labels, version, shore)?;
-        Ok(Plan { stages, watch, gate: self.gate, picks, hold_back })
+    pub fn parse(self) -> Result<Plan> {
+        let HoldBackArgs { hold_back, hold_back_for } = self.hold_back;
+        let held = hold_back.map(|share| percents(&[share])).transpose()?.map(|it| it[0]);
+        let course = Course {
+            stages: self.stages.map(|stages| percents(&stages)).transpose()?,
+            gate: self.gate,
+            held_share: held.map(|it| if it == 0.0 { HeldShare::Nobody } else { HeldShare::Percent(it) }),
+            held_for_s: hold_back_for.map(|time| whole_seconds(time, "--hold-back-for")).transpose()?,
+        };
+        self.rules.parse(self.labels, course)
     }
 }
 
@@ -91,24 +96,15 @@ enum Action {
 #[derive(Args, Deserialize, ToSchema)]
 struct HoldBackArgs {
     /// The share that stays on the old version after the stage of 100%, so that a late fall can be told from weather.
-    /// 0 holds none back [default: 2%, from 6 to 32 boats, in fleets of 60 or more]
+    /// 0 holds none back [default: the version's own, or else 2%, from 6 to 32 boats, in fleets of 60 or more]
     #[arg(long, value_name = "SHARE")]
     #[schema(value_type = Option<f64>)]
     hold_back: Option<Share>,
-    /// How long those boats stay [default: 24h]
+    /// How long those boats stay [default: the version's own time, or else 24h]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     #[serde(default, deserialize_with = "optional_duration")]
     #[schema(value_type = Option<String>)]
     hold_back_for: Option<Duration>,
-}
-
-impl HoldBackArgs {
-    fn parse(self) -> Result<Option<HoldBack>> {
-        let percent = self.hold_back.map(|share| percents(&[share])).transpose()?.map(|it| it[0]);
-        let for_s = self.hold_back_for.map(|time| whole_seconds(time, "--hold-back-for")).transpose()?;
-        let hold_back = HoldBack { percent, for_s: for_s.unwrap_or(HoldBack::default().for_s) };
-        Ok(Some(hold_back).filter(|_| percent != Some(0.0)))
-    }
 }
 
 impl Rollout {
@@ -165,13 +161,14 @@ impl Rollout {
     }
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, Result<()>, String)> {
-        let plan = self.plan.parse(version, shore)?;
+        let plan = self.plan.parse()?;
         let no_route = match self.station.is_remote() {
             true => shore.about()?.no_route,
             false => self.station.config()?.notify.check().err().map(|error| error.to_string()),
         };
         let before = if plan.picks.labels.is_everyone() { None } else { shore.status()?.fleet };
         let (fleet, synced) = shore.put_in_force(Order::Begin(version, plan.clone()))?;
+        let plan = fleet.rollout_of(version).map_or(plan, |rollout| rollout.plan.clone());
         if let Some(ended) = before.and_then(|fleet| fleet.rollout).filter(|it| it.version != version) {
             warn(format_args!(
                 "Warning: this ends the rollout of version {}, whatever its labels. A track has one rollout at a time.",
@@ -180,7 +177,7 @@ impl Rollout {
         }
         warn_of_weak_evidence(&fleet, shore.track(), version, plan.stages[0], &plan.watch);
         warn_of_odd_stages(&fleet, version, &plan.stages);
-        warn_of_other_rules(&fleet, version, &plan.watch);
+        warn_of_other_rules(&fleet, version, &plan);
         if let Some(no_route) = no_route {
             warn(format_args!("Warning: {no_route}."));
         }
@@ -203,15 +200,10 @@ impl Rollout {
 
 /// Whom the stage of 100% will take in against an exclusion, and whom it will leave out.
 fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> String {
-    let trial = fleet.trial_of(version);
     if plan.stages.last() != Some(&100.0) {
         return String::new();
     }
-    let was_excluded = |boat: &BoatView| trial.is_some_and(|it| it.excluded.binary_search(&boat.id).is_ok());
-    let earlier = fleet.boats.iter().filter(|boat| was_excluded(boat)).map(|boat| &boat.name);
-    let mut excluded: BTreeSet<_> = earlier.chain(&plan.picks.exclude).collect();
-    plan.picks.pin.iter().for_each(|name| _ = excluded.remove(name));
-    let mut text = String::new();
+    let (mut text, excluded) = (String::new(), &plan.picks.exclude);
     if !excluded.is_empty() {
         text += &format!(" The stage of 100% will take in the boats that are excluded: {}.", list(excluded));
     }
@@ -245,11 +237,15 @@ fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
 }
 
 /// A stage that is signed already keeps the rules that it was signed with.
-fn warn_of_other_rules(fleet: &FleetView, version: Version, watch: &Watch) {
-    if let Some(trial) = fleet.trial_of(version).filter(|trial| trial.watch != *watch) {
+fn warn_of_other_rules(fleet: &FleetView, version: Version, plan: &Plan) {
+    if let Some(trial) = fleet.trial_of(version).filter(|trial| trial.watch != plan.watch) {
+        let command = match plan.stages.last() > Some(&trial.percent) {
+            true => format!("rollout {version} promote"),
+            false => format!("stage {version} --percent {}%", trial.percent),
+        };
         warn(format_args!(
             "Warning: the stage of {}% keeps its soak of {}, and the metrics and drops that it was signed with. The \
-             new ones apply from the next stage, which `driftnet rollout {version} promote{}` signs now.",
+             new ones apply from the next stage, which `driftnet {command}{}` signs now.",
             trial.percent,
             format_duration(trial.watch.soak()),
             fleet.track.flag(),

@@ -1,16 +1,16 @@
 //! The options that `rollout` and `stage` share: whom a stage includes, and how it is judged.
 //!
-//! The newest stage's rules judge all the boats of a version, so an order changes only the rules that it names.
+//! An order says only what it names. Shore has the version's other settings.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_release::{
-    BoatId, Score, TrackName, Version,
+    BoatId, Score, Selection, TrackName, Version,
     verdict::{Better, Metric, cohort_size},
 };
-use driftnet_shore::{FleetView, Picks, TrialView, Watch};
+use driftnet_shore::{Course, FleetView, Named, Pick, Picks, Plan, Refusal, TrialView, Watch};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::ToSchema;
 
@@ -19,10 +19,7 @@ use super::{
     list,
     quantities::{duration, name, optional_duration, whole_seconds},
 };
-use crate::{
-    control::{Client, Silent, Unanswered},
-    warn,
-};
+use crate::warn;
 
 /// With fewer canaries than this, the verdict has little margin for faulty or captured ones.
 const FEWEST_CANARIES: usize = 9;
@@ -46,11 +43,11 @@ pub struct Rules {
     /// Let a boat whose own metrics have fallen try its previous version, even with no shore in reach
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_possible_values = true)]
     step_back: Option<bool>,
-    /// Boats that must be among the canaries
+    /// Boats that must be among the canaries. NAME:off leaves a boat to the lot again
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
     #[serde(default)]
     pin: Vec<String>,
-    /// Boats that get the version only at 100%. Later stages remember them
+    /// Boats that get the version only at 100%. NAME:off leaves a boat to the lot again
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
     #[serde(default)]
     exclude: Vec<String>,
@@ -93,51 +90,54 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Err
 }
 
 impl Rules {
-    pub fn parse(self, labels: SelectionArgs, version: Version, shore: &Client) -> Result<(Watch, Picks)> {
-        // To the caller this question is a part of the order, so silence has the same exit code for both.
-        let before = in_force(version, shore)
-            .map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })?;
-        let watch = self.applied_to(before.unwrap_or_default())?;
-        Ok((watch, Picks { pin: self.pin, exclude: self.exclude, labels: labels.into() }))
-    }
-
-    fn applied_to(&self, before: Watch) -> Result<Watch> {
-        let soak_s = self.soak.map_or(Ok(before.soak_s), |soak| whole_seconds(soak, "--soak"))?;
-        let (mut drop, mut metrics) = (self.drop, before.metrics);
+    /// The order that names these rules, these labels and this course.
+    pub fn parse(self, labels: SelectionArgs, course: Course) -> Result<Plan> {
+        let (mut drop, mut metrics) = (self.drop, Vec::new());
         for (at, rule) in self.metric.iter().enumerate() {
             let name = rule.name();
             ensure!(self.metric[..at].iter().all(|it| it.name() != name), "{name} is given twice");
-            match (rule, metrics.iter().position(|it| it.name == name)) {
-                (MetricRule::Off(_), _) if name == Metric::SCORE => bail!("the score is always watched"),
-                (MetricRule::Watch(score), _) if name == Metric::SCORE => {
+            match rule {
+                MetricRule::Off(_) if name == Metric::SCORE => bail!("the score is always watched"),
+                MetricRule::Watch(score) if name == Metric::SCORE => {
                     ensure!(
                         score.better == Better::Higher,
                         "a higher score is always better; give that metric another name"
                     );
                     ensure!(drop.replace(score.drop).is_none(), "the score's drop is given twice");
                 }
-                (MetricRule::Watch(metric), Some(known)) => metrics[known] = metric.clone(),
-                (MetricRule::Watch(metric), None) => metrics.push(metric.clone()),
-                (MetricRule::Off(_), _) => metrics.retain(|it| it.name != name),
+                MetricRule::Watch(metric) => metrics.push((name.to_owned(), Some(metric.clone()))),
+                MetricRule::Off(_) => metrics.push((name.to_owned(), None)),
             }
         }
         ensure!(
             drop.is_none_or(|drop| (0.001..=1.0).contains(&drop)),
             "the score's drop must be from 0.001 to 1; three points in a hundred are 0.03"
         );
-        let drop = drop.map(Score::new).or(before.drop);
-        Ok(Watch { soak_s, drop, metrics, step_back: self.step_back.unwrap_or(before.step_back) })
+        let named = Named {
+            watch: None,
+            soak_s: self.soak.map(|soak| whole_seconds(soak, "--soak")).transpose()?,
+            drop: drop.map(Score::new),
+            metrics,
+            step_back: self.step_back,
+            boats: self.picks()?,
+            labels: Some(Selection::from(labels)).filter(|it| !it.is_everyone()),
+            course,
+        };
+        let plan = named.applied_to(Watch::default(), Picks::default());
+        Ok(Plan { named: Some(Box::new(named)), ..plan })
     }
-}
 
-/// The rules that were last ordered for a version. Its rollout has them, since that takes over those of a `stage` order.
-fn in_force(version: Version, shore: &Client) -> Result<Option<Watch>> {
-    let ledgers = shore.on_track(TrackName::DEFAULT).ledgers()?;
-    // Shore itself refuses an order on a track that it does not know.
-    let Ok(ledger) = ledgers.of(shore.track()) else { return Ok(None) };
-    let rollout = shore.status()?.fleet.and_then(|fleet| fleet.rollout).filter(|it| it.version == version);
-    let newest = ledger.staged().find(|(release, _)| release.version == version);
-    Ok(rollout.map(|it| it.plan.watch).or(newest.map(|(_, stage)| Watch::of(&stage.plan))))
+    fn picks(&self) -> Result<BTreeMap<String, Pick>> {
+        let freed = self.pin.iter().chain(&self.exclude).filter_map(|text| text.strip_suffix(":off"));
+        let mut picks: BTreeMap<_, _> = freed.map(|name| (name.to_owned(), Pick::ByLot)).collect();
+        for (names, pick) in [(&self.pin, Pick::Pinned), (&self.exclude, Pick::Excluded)] {
+            for name in names.iter().filter(|text| !text.ends_with(":off")) {
+                let was_pinned = picks.insert(name.clone(), pick) == Some(Pick::Pinned);
+                ensure!(!was_pinned || pick == Pick::Pinned, Refusal::PinnedAndExcluded(name.clone()));
+            }
+        }
+        Ok(picks)
+    }
 }
 
 /// Whether boats have reported, and none of them with a score.
@@ -201,10 +201,13 @@ mod tests {
         struct Order {
             #[command(flatten)]
             rules: Rules,
+            #[command(flatten)]
+            labels: SelectionArgs,
         }
         let after = |before: &Watch, options: &str| {
             let order: Order = clap::Parser::parse_from(format!("stage {options}").split_whitespace());
-            order.rules.applied_to(before.clone())
+            let named = order.rules.parse(order.labels, Course::default())?.named.unwrap();
+            anyhow::Ok(named.applied_to(before.clone(), Picks::default()).watch)
         };
         let first = "--soak 1h --drop 0.15 --step-back --metric fps:higher:2,lag:lower:9";
         let first = after(&Watch::default(), first).unwrap();

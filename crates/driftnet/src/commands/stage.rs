@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{Version, role};
-use driftnet_shore::{self as shore, Order, Staging};
+use driftnet_shore::{self as shore, Course, Order, Staging};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -58,19 +58,19 @@ pub struct StagingArgs {
 }
 
 impl StagingArgs {
-    pub fn parse(self, version: Version, shore: &Client) -> Result<Staging> {
-        let (watch, picks) = self.rules.parse(self.labels, version, shore)?;
-        Ok(Staging { version, percent: percents(&[self.percent])?[0], watch, picks })
+    pub fn parse(self, version: Version) -> Result<Staging> {
+        Ok(self.rules.parse(self.labels, Course::default())?.staging(version, percents(&[self.percent])?[0]))
     }
 }
 
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
         let shore = self.station.client()?;
-        let staging = self.staging.parse(Version(self.version), &shore)?;
+        let staging = self.staging.parse(Version(self.version))?;
         let (fleet, synced) = shore.put_in_force(Order::Stage(staging.clone()))?;
         let Staging { version, percent, watch, .. } = staging;
-        warn_of_weak_evidence(&fleet, shore.track(), version, percent, &watch);
+        let watch = fleet.trial_of(version).map_or(&watch, |trial| &trial.watch);
+        warn_of_weak_evidence(&fleet, shore.track(), version, percent, watch);
         let taken_in = taken_in(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));

@@ -38,6 +38,8 @@ enum Outcome {
     TimedOut = 4,
     /// A newer version, another plan or another release with this number, has taken its place.
     Replaced = 5,
+    /// The operator has completed it with `promote`, though its last stage was stuck.
+    Promoted = 9,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -76,9 +78,8 @@ pub fn wait(
         match shore.with_patience(if is_nearly_over { Patience::Brief } else { Patience::Full }).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                // The other shores end this doubt as they start, while the rollout goes on.
-                let awaits_shores = matches!(doubt_of(fleet), Some(Unproven::Unmerged { .. }));
-                if timeout.is_none() || !awaits_shores {
+                // A restore pauses the rollout, so waiting cannot end it. After any other doubt it goes on by itself.
+                if matches!(doubt_of(fleet), Some(Unproven::Restored | Unproven::FewBoats { .. })) {
                     progress.live.suspend(|| behind.still(fleet))?;
                 }
                 began = began.or_else(|| beginning(fleet, version));
@@ -168,14 +169,15 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         Some(last) if is_withdrawn || *last == AuditAction::Ended(Ending::RolledBack) => {
             (Outcome::Recalled, format!("Version {version} is recalled."))
         }
-        Some(AuditAction::Ended(Ending::Complete)) => (
-            Outcome::Done,
-            format!(
-                "The rollout of version {version} is complete: {}.{}",
-                counts(fleet, version),
-                held_back::now(fleet, version)
-            ),
-        ),
+        Some(AuditAction::Ended(Ending::Complete)) => {
+            let is_promoted = last.map_or(fleet.history.promoted.contains(&version), |it| it.who.is_some());
+            let (outcome, how) = match is_promoted {
+                true => (Outcome::Promoted, " by `promote`, and its last stage was not found healthy"),
+                false => (Outcome::Done, ""),
+            };
+            let (counts, held) = (counts(fleet, version), held_back::now(fleet, version));
+            (outcome, format!("The rollout of version {version} is complete{how}: {counts}.{held}"))
+        }
         Some(AuditAction::Began(_)) => {
             (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))
         }

@@ -177,3 +177,32 @@ fn a_rule_outlasts_the_next_order_before_any_stage_has_it() {
     let (_, result) = rollout(&harbour, "2 --stages 50,100 --gate");
     assert_eq!(result["rollout"]["plan"]["watch"]["metrics"][0]["name"], "lag", "{result}");
 }
+
+#[test]
+fn an_order_changes_only_the_settings_that_it_names() {
+    let harbour = Harbour::running(&["auk", "brant", "coot"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 30 --pin auk");
+    let plan = |options: &str| rollout(&harbour, &format!("2 {options}")).1["rollout"]["plan"].clone();
+    let mut wanted = plan("--stages 30,60,100 --gate --exclude brant --hold-back 10 --hold-back-for 2h");
+    assert_eq!(wanted["picks"]["pin"][0], "auk");
+    wanted["watch"]["soak_s"] = 60.into();
+    assert_eq!(plan("--soak 1m"), wanted);
+    (wanted["gate"], wanted["picks"]["exclude"]) = (false.into(), serde_json::json!([]));
+    assert_eq!(plan("--gate=false --exclude brant:off"), wanted);
+    harbour.refused("rollout 2 --pin awk:off --config shore/driftnet.toml", &["no boat is named"]);
+    harbour.refused("rollout 2 --pin coot --exclude coot --config shore/driftnet.toml", &["both"]);
+}
+
+#[test]
+fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100 --soak 2s");
+    harbour.wait_running("auk", 2);
+    assert_eq!(rollout(&harbour, "2 wait --timeout 150s").0, 4);
+    harbour.wait_until("it is stuck", || harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] == true);
+    let (code, result) = rollout(&harbour, "2 promote --wait");
+    assert!(code == 9 && result["outcome"] == "promoted", "{result}");
+    assert_eq!(harbour.status("shore")["fleet"]["history"]["promoted"][0], 2);
+}

@@ -23,7 +23,7 @@ fn is_everywhere(sea: &Sea) -> bool {
 
 fn staging(percent: f64, pin: &[u16], exclude: &[u16]) -> Order {
     let picks = Picks { labels: Default::default(), pin: names(pin), exclude: names(exclude) };
-    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
+    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks, named: None })
 }
 
 fn publish_a_third(sea: &mut Sea) -> Version {

@@ -8,7 +8,7 @@ use driftnet_shore::*;
 fn well(_: &mut Report) {}
 
 fn stage(percent: f64, picks: Picks) -> Order {
-    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
+    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks, named: None })
 }
 
 /// With nine canaries staged.

@@ -10,7 +10,7 @@ use super::{Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
-    orders::{Plan, Role, Rollout, TokenHash, Watch},
+    orders::{Named, Plan, Role, Rollout, TokenHash},
     view::HeldBack,
 };
 
@@ -60,12 +60,12 @@ pub struct Basis {
     /// With a restore: the tokens that were made before it await the operator's word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) suspends_tokens: bool,
-    /// With the beginning of a rollout: a pause of its version goes on. A beginning that 0.2.0 wrote ends the pause.
+    /// From this entry on, the beginning of a rollout ends no pause. Under 0.2.0 it did.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) keeps_pause: bool,
-    /// With a stage that the operator ordered: its rules, which the version's rollout takes over.
+    /// With a stage or a rollout that the operator ordered: the settings that the order named.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) rules: Option<Watch>,
+    pub(crate) named: Option<Box<Named>>,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,

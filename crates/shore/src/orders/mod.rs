@@ -1,11 +1,13 @@
 //! What the operator can ask of shore, and why shore may refuse.
 //!
 //! - `plan`, `wishes`: stages and rollouts, and the boats that are pinned to them or excluded.
+//! - `named`: the settings that an order changes.
 //! - `addressees`, `roles`: the boats that an order is for, and what the holder of a token may order.
 //! - `checks`, `refusal`: what the ledger allows to be signed, and the reasons for a refusal.
 
 mod addressees;
 mod checks;
+mod named;
 mod plan;
 mod refusal;
 mod roles;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     addressees::Addressees,
     checks::rollback,
+    named::{Course, HeldShare, Named, Pick},
     plan::{HoldBack, Picks, Plan, Rollout, Staging, Watch},
     refusal::Refusal,
     roles::{Role, TokenHash},

@@ -12,7 +12,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Refusal, Wishes, check_percent, stageable};
+use super::{Named, Refusal, Wishes, check_percent, stageable};
 
 /// Each held-back boat is compared with several neighbours that have switched.
 const MOST_HELD_PERCENT: f64 = 20.0;
@@ -34,6 +34,9 @@ pub struct Plan {
     pub picks: Picks,
     #[serde(default)]
     pub hold_back: Option<HoldBack>,
+    /// In an order: what it changes, and only a shore on 0.2.0 goes by the fields above. `None` names them all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named: Option<Box<Named>>,
 }
 
 /// How a stage is judged.
@@ -75,6 +78,9 @@ pub struct Staging {
     pub percent: f64,
     pub watch: Watch,
     pub picks: Picks,
+    /// As in [`Plan`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named: Option<Box<Named>>,
 }
 
 /// One stage, and how its boats are to be drawn.
@@ -90,7 +96,7 @@ pub(crate) struct Step {
 impl Default for Plan {
     fn default() -> Self {
         let (watch, picks) = Default::default();
-        Self { stages: vec![3.0, 25.0, 100.0], watch, gate: false, picks, hold_back: None }
+        Self { stages: vec![3.0, 25.0, 100.0], watch, gate: false, picks, hold_back: None, named: None }
     }
 }
 
@@ -155,19 +161,10 @@ impl Picks {
         Ok([pinned, excluded])
     }
 
-    /// These picks, and the exclusions of a rollout, which no stage may have been signed with yet.
-    pub(crate) fn beside(&self, rollout: Option<&Rollout>, roster: &Roster) -> Self {
-        let planned = rollout.into_iter().flat_map(|it| it.plan.picks.without_revoked(roster).exclude);
-        let exclude = planned.filter(|name| !self.pin.contains(name)).chain(self.exclude.clone()).collect();
-        Self { exclude, ..self.clone() }
-    }
-
-    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked
-    /// or relabelled.
-    fn without_revoked(&self, roster: &Roster) -> Self {
-        let enrolled: BTreeSet<_> = roster.boats.iter().map(|boat| &boat.name).collect();
-        let keep = |names: &[String]| names.iter().filter(|name| enrolled.contains(name)).cloned().collect();
-        Self { pin: keep(&self.pin), exclude: keep(&self.exclude), labels: self.labels.clone() }
+    /// Drops the names that the roster lacks, unless they are spared.
+    pub(crate) fn keep(names: &mut Vec<String>, roster: &Roster, is_spared: impl Fn(&String) -> bool) {
+        let known: BTreeSet<_> = roster.boats.iter().map(|boat| &boat.name).collect();
+        names.retain(|name| known.contains(name) || is_spared(name));
     }
 }
 
@@ -185,10 +182,9 @@ impl Step {
     }
 
     /// The stage that adds the boats which this one held back, and no others.
-    pub fn ending_holdback(stage: &Stage) -> Self {
-        let (watch, picks) = (Watch::of(&stage.plan), Picks::default());
+    pub fn ending_holdback(stage: &Stage, settings: &Plan) -> Self {
         let within = stage.audience.as_ref().map(|audience| audience.boats.clone());
-        Self { within, ..Self::by_hand(Staging { version: stage.version, percent: 100.0, watch, picks }) }
+        Self { within, ..Self::by_hand(settings.staging(stage.version, 100.0)) }
     }
 }
 
@@ -203,30 +199,31 @@ impl Rollout {
         self.plan.stages.iter().copied().find(|&stage| stage > percent)
     }
 
-    /// The planned stage that follows `percent`.
-    pub(crate) fn step_after(&self, percent: f64, roster: &Roster) -> Option<Step> {
+    /// The planned stage that follows `percent`, for a version that is meant for so many boats.
+    pub(crate) fn step_after(&self, percent: f64, audience: usize) -> Option<Step> {
         let percent = self.percent_after(percent)?;
         let held = self.plan.hold_back.filter(|_| percent == 100.0);
-        let style = Style::Rollout { hold_back: held.map_or(0, |held| held.boats(roster.boats.len())) };
+        let style = Style::Rollout { hold_back: held.map_or(0, |held| held.boats(audience)) };
         Some(Step {
             style,
             hold_back_s: held.map_or(0, |it| it.for_s),
-            ..Step::by_hand(self.staging(percent, roster))
+            ..Step::by_hand(self.plan.staging(self.version, percent))
         })
     }
 
     /// The `last` stage again, with the few more boats that the verdict has asked for.
-    pub(crate) fn extra_step(&self, widening: &Widening, last: &Stage, roster: &Roster) -> Step {
-        Step { style: Style::Again(widening.clone()), ..Step::by_hand(self.staging(last.percent, roster)) }
-    }
-
-    fn staging(&self, percent: f64, roster: &Roster) -> Staging {
-        let (watch, picks) = (self.plan.watch.clone(), self.plan.picks.without_revoked(roster));
-        Staging { version: self.version, percent, watch, picks }
+    pub(crate) fn extra_step(&self, widening: &Widening, last: &Stage) -> Step {
+        let staging = self.plan.staging(self.version, last.percent);
+        Step { style: Style::Again(widening.clone()), ..Step::by_hand(staging) }
     }
 }
 
 impl Plan {
+    pub fn staging(&self, version: Version, percent: f64) -> Staging {
+        let Self { watch, picks, named, .. } = self.clone();
+        Staging { version, percent, watch, picks, named }
+    }
+
     /// Finds now what would otherwise stop the rollout in the night.
     pub(crate) fn check(&self, ledger: &Ledger, roster: &Roster, version: Version) -> Result<(), Refusal> {
         let release = stageable(ledger, version)?;

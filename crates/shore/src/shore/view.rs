@@ -77,7 +77,7 @@ impl Shore {
             restored: self.is_behind(),
             may_be_old: self.may_be_old_unasked(now),
             alerts: self.alerts(now),
-            rollout: self.state.track(self.track).rollout().cloned(),
+            rollout: self.rollout(),
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),

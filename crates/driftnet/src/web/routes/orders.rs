@@ -58,10 +58,7 @@ pub async fn begin(
     Path(of): Path<OfVersion>,
     Input(options): Input<PlanArgs>,
 ) -> Answer {
-    let plan = holder
-        .ask(Lane::Order, move |shore| options.parse(Version(of.version), shore).map_err(as_bad_request))
-        .await?;
-    obey(&holder, Order::Begin(Version(of.version), plan)).await
+    obey(&holder, Order::Begin(Version(of.version), options.parse().map_err(as_bad_request)?)).await
 }
 
 /// Sign no more stages. Shore still rolls a sick version back. Role: release.
@@ -112,8 +109,7 @@ pub async fn stage(
     Path(of): Path<OfVersion>,
     Input(options): Input<StagingArgs>,
 ) -> Answer {
-    let parse = move |shore: &_| options.parse(Version(of.version), shore).map_err(as_bad_request);
-    obey(&holder, Order::Stage(holder.ask(Lane::Order, parse).await?)).await
+    obey(&holder, Order::Stage(options.parse(Version(of.version)).map_err(as_bad_request)?)).await
 }
 
 /// Forbid a version for good. This is safe to repeat, and any shore takes it. Role: release.

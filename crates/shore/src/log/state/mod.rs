@@ -8,12 +8,13 @@ mod branches;
 mod exposure;
 mod instructions;
 mod releases;
+mod settings;
 mod steering;
 #[cfg(test)]
 mod tests;
 mod tokens;
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{collections::{BTreeMap, BTreeSet}, sync::LazyLock};
 
 use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
@@ -70,6 +71,9 @@ pub struct History {
     /// How the latest rollout of each recent version ended.
     #[serde(default)]
     pub endings: BTreeMap<Version, Ending>,
+    /// The versions among those whose rollouts the operator completed, though the last stage was stuck.
+    #[serde(default)]
+    pub promoted: BTreeSet<Version>,
     pub deliveries: Vec<PastDelivery>,
 }
 
@@ -182,6 +186,7 @@ impl State {
                 .filter(|(version, _)| self.rollout().is_none_or(|it| it.version != *version))
                 .filter_map(|(version, it)| Some((version, it.ending?)))
                 .collect(),
+            promoted: self.releases.all().filter(|(_, it)| it.is_promoted).map(|(version, _)| version).collect(),
             deliveries: self.deliveries.clone(),
         }
     }

@@ -49,6 +49,9 @@ pub(crate) struct Facts {
     /// How its latest rollout ended, unless by a rollback, of which the signed records tell.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ending: Option<Ending>,
+    /// Whether the operator brought that about.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_promoted: bool,
     pub is_delivered: bool,
     pub is_rolled_back: bool,
     /// Set after a recall, while the operator has neither ordered its rollback nor moved on to a newer version.
@@ -95,9 +98,9 @@ impl Releases {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),
             // A rollout whose place another takes gets no entry of its own.
-            AuditAction::Began(_) => self.end(version, Some(Ending::Superseded)),
-            AuditAction::Ended(Ending::RolledBack) => self.end(version, None),
-            AuditAction::Ended(ending) => self.end(version, Some(ending)),
+            AuditAction::Began(_) => self.end(entry, Some(Ending::Superseded)),
+            AuditAction::Ended(Ending::RolledBack) => self.end(entry, None),
+            AuditAction::Ended(ending) => self.end(entry, Some(ending)),
             AuditAction::Delivered { .. } => self.touch(version).is_delivered = true,
             AuditAction::Judged { .. } | AuditAction::PastVerdict(_) => self.judge(entry),
             AuditAction::RolledBack { by } => self.roll_back(entry, by),
@@ -186,9 +189,10 @@ impl Releases {
         }
     }
 
-    fn end(&mut self, version: Version, ending: Option<Ending>) {
-        if let Some((_, facts)) = self.recent.iter_mut().find(|(other, _)| *other == version) {
+    fn end(&mut self, entry: &Entry, ending: Option<Ending>) {
+        if let Some((_, facts)) = self.recent.iter_mut().find(|(other, _)| *other == entry.version) {
             facts.ending = ending;
+            facts.is_promoted = ending == Some(Ending::Complete) && entry.who.is_some();
         }
     }
 

@@ -1,4 +1,4 @@
-//! The rollout under way, and the versions that are paused.
+//! The rollout under way, the versions that are paused, and their settings.
 //!
 //! A pause belongs to a version, and lasts until it is resumed or rolled back. It outlasts the rollout, since shore would
 //! otherwise go on with that version by itself: when the rollout is begun again, or when its holdback is over.
@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
+use super::settings::Settings;
 use crate::{
     findings::Alert,
-    log::{AuditAction, Ending, Entry, Position},
-    orders::Rollout,
+    log::{AuditAction, Author, Ending, Entry, Position},
+    orders::{Named, Rollout},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,14 @@ pub(crate) struct Steering {
     /// The paused versions, but for that of the rollout under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     also_paused: BTreeSet<Version>,
+    #[serde(skip_serializing_if = "Settings::is_unused")]
+    settings: Settings,
+    /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_pauses: bool,
+    /// A shore on 0.2.0 has begun the paused rollout again, and takes the pause to be over.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_pause_disputed: bool,
     /// The position of the entry that began the last rollout, which may have ended since.
     began: Position,
     switch: Switch,
@@ -42,22 +51,26 @@ struct Switch {
 impl Steering {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let (at, version) = (entry.position(), entry.version);
+        self.settings.apply(entry, self.rollout.as_ref().filter(|it| it.version == version));
+        self.keeps_pauses |= entry.basis.keeps_pause;
         match &entry.action {
             AuditAction::Began(plan) => {
-                let paused = entry.basis.keeps_pause && self.is_paused(version);
+                let paused = self.keeps_pauses && self.is_paused(version);
                 let is_stuck = paused && self.stuck() == Some(version);
                 self.end_rollout();
                 self.also_paused.remove(&version);
-                self.rollout = Some(Rollout { version, plan: plan.clone(), paused });
+                let plan = match entry.basis.named {
+                    Some(_) => self.named(version).applied_to(plan.watch.clone(), plan.picks.clone()),
+                    None => plan.clone(),
+                };
+                self.rollout = Some(Rollout { version, plan, paused });
+                self.is_pause_disputed = paused && !entry.basis.keeps_pause;
                 self.switch = Switch { at, version: Some(version), paused };
                 (self.began, self.is_stuck, self.next_amendment) = (at, is_stuck, None);
             }
-            AuditAction::Staged { .. } => {
-                if let Some(rollout) = self.rollout.as_mut().filter(|it| it.version == version)
-                    && let Some(rules) = &entry.basis.rules
-                {
-                    rollout.plan.watch.clone_from(rules);
-                }
+            // That shore, or another like it, leads and has gone on.
+            AuditAction::Staged { by: Author::Shore, .. } if self.is_pause_disputed => {
+                self.flip(Switch { at, version: Some(version), paused: false })
             }
             AuditAction::Paused => {
                 self.also_paused.extend(self.rollout_of(version).is_none().then_some(version));
@@ -92,6 +105,11 @@ impl Steering {
         self.rollout_of(version).map_or(self.also_paused.contains(&version), |it| it.paused)
     }
 
+    /// All that orders have named for the version.
+    pub fn named(&self, version: Version) -> Named {
+        self.settings.of(version, self.rollout_of(version))
+    }
+
     pub fn rollout_of(&self, version: Version) -> Option<&Rollout> {
         self.rollout.as_ref().filter(|it| it.version == version)
     }
@@ -117,6 +135,8 @@ impl Steering {
             merged.flip(earlier.switch);
         }
         merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
+        merged.settings.merge(&earlier.settings);
+        merged.keeps_pauses |= earlier.keeps_pauses;
         merged
     }
 
@@ -132,6 +152,6 @@ impl Steering {
             None => {}
         }
         self.is_stuck &= switch.paused;
-        self.switch = switch;
+        (self.switch, self.is_pause_disputed) = (switch, false);
     }
 }

@@ -343,3 +343,20 @@ fn an_archived_entry_is_no_news_though_its_writer_had_a_term_of_its_own() {
     [AuditAction::Paused, AuditAction::Resumed, heading()].into_iter().for_each(|it| shared.write(2, it));
     assert!(!Run::from(&shared.notes[3..]).log.lacks(&ahead, |_| false));
 }
+
+#[test]
+fn a_beginning_by_0_2_0_ends_a_pause_only_in_a_log_that_no_later_release_has_written_to() {
+    let entry = |action, keeps_pause| {
+        let mut entry = Entry::new(0, Version(2), action);
+        entry.basis.keeps_pause = keeps_pause;
+        entry
+    };
+    for is_upgraded in [false, true] {
+        let began = entry(AuditAction::Began(Plan::default()), false);
+        let paused = entry(AuditAction::Paused, is_upgraded);
+        let mut state = State::of(&[began.clone(), paused.clone(), began]);
+        assert_eq!([state.rollout().unwrap().paused, state.steering.is_pause_disputed], [is_upgraded; 2]);
+        state.apply(&paused);
+        assert!(!state.steering.is_pause_disputed);
+    }
+}

@@ -202,8 +202,14 @@ impl Shore {
                 .ok_or(Refusal::NoRollout { track: ledger.track(), version })
         };
         match order {
-            Order::Stage(staging) => self.stage(ticket, &Step::by_hand(staging), Author::Operator)?,
-            Order::Begin(version, plan) => {
+            Order::Stage(order) => {
+                let settings = self.settings_after(order.version, &order.named(), &order.picks)?;
+                let step = Step::by_hand(settings.staging(order.version, order.percent));
+                self.stage(ticket, &step, Author::Operator)?
+            }
+            Order::Begin(version, order) => {
+                self.check_room_for(&order)?;
+                let plan = self.settings_after(version, &order.named(), &order.picks)?;
                 self.check_room_for(&plan)?;
                 plan.check(ledger, &self.audience(version, &plan.picks)?.1, version)?;
                 self.audit(version, AuditAction::Began(plan), Some(ticket));
@@ -265,9 +271,9 @@ impl Shore {
     fn next_stage(&self, version: Version) -> Result<Step, Refusal> {
         let (ledger, rollout) = (self.node.ledger_of(self.track), self.state.track(self.track).rollout());
         let staged = ledger.staged_percent(published(ledger, version)?);
-        let rollout = rollout
-            .filter(|it| it.version == version)
-            .ok_or(Refusal::NoRollout { track: ledger.track(), version })?;
-        rollout.step_after(staged, &self.audience_of(rollout)).ok_or(Refusal::LastStage(version))
+        if rollout.is_none_or(|it| it.version != version) {
+            return Err(Refusal::NoRollout { track: ledger.track(), version });
+        }
+        self.step_after(staged).ok_or(Refusal::LastStage(version))
     }
 }

@@ -14,7 +14,7 @@ use driftnet_release::{TrackName, Version};
 
 use crate::{
     log::{AuditAction, Entry},
-    orders::Order,
+    orders::{Named, Order},
 };
 
 #[derive(Default)]
@@ -82,8 +82,13 @@ impl Queue {
         self.0.is_empty()
     }
 
-    pub fn is_order_to_stage(&self, ticket: Ticket) -> bool {
-        self.0.iter().any(|it| it.ticket == ticket && matches!(it.order, Some(Order::Stage(_))))
+    /// The settings that this order names, if it is of a kind that can.
+    pub fn named_by(&self, ticket: Ticket) -> Option<Named> {
+        match self.0.iter().find(|it| it.ticket == ticket)?.order.as_ref()? {
+            Order::Stage(staging) => Some(staging.named()),
+            Order::Begin(_, plan) => Some(plan.named()),
+            _ => None,
+        }
     }
 
     pub fn remove(&mut self, ticket: Ticket) {

@@ -9,7 +9,6 @@ use driftnet_store::{Job, JobError, Noted};
 
 use crate::{
     log::{AuditAction, Author, Ending, Entry, OrderLog, Proposal, Revision},
-    orders::Watch,
     shore::Shore,
     timers::{MIN_AUDIT_INTERVAL, UNSAVED_AUDIT_INTERVAL},
     view::Event,
@@ -135,7 +134,10 @@ impl Shore {
     }
 
     pub(crate) fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
-        if self.cluster.is_some() && proposal.needs_majority() {
+        // A pause that shore only repeats must not come after a `resume`.
+        let is_repeat = proposal.entry.action == AuditAction::Paused
+            && self.state.track(self.track).steering.is_pause_disputed;
+        if self.cluster.is_some() && (proposal.needs_majority() || is_repeat) {
             return self.propose(vec![(proposal.entry, proposal.record)]);
         }
         self.open_term_if_blind();
@@ -152,12 +154,10 @@ impl Shore {
         let who = ticket.and_then(|ticket| Some(self.desk.callers.get(&ticket)?.name.clone()));
         let is_complete = action == AuditAction::Ended(Ending::Complete);
         let held_back = is_complete.then(|| self.view(self.now).held_back(version)).flatten().map(Box::new);
-        Entry {
-            who,
-            held_back,
-            track: self.track,
-            ..Entry::new(self.clock.unix_s(self.now), version, action)
-        }
+        let mut entry = Entry::new(self.clock.unix_s(self.now), version, action);
+        entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
+        entry.basis.keeps_pause |= self.cluster.is_some() && !self.state.track(self.track).steering.keeps_pauses;
+        Entry { who, held_back, track: self.track, ..entry }
     }
 
     pub(crate) fn entry_for(&mut self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
@@ -183,11 +183,6 @@ impl Shore {
         let mut entry = self.entry(version, action, ticket);
         if let AuditAction::RolledBack { .. } = entry.action {
             entry.scores = self.judging.scores.of(version);
-        }
-        if let Content::Stage(stage) = &record.content
-            && ticket.is_some_and(|it| self.desk.queue.is_order_to_stage(it))
-        {
-            entry.basis.rules = Some(Watch::of(&stage.plan));
         }
         entry.basis.introduced = self.files_to_note(&record.content);
         entry.basis.runners = self.runners_to_note(&record.content);

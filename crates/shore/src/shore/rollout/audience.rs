@@ -8,7 +8,7 @@ use driftnet_node::Ledger;
 use driftnet_release::{Member, Roster, Selection, Stage, Version};
 
 use crate::{
-    orders::{Picks, Refusal, Rollout},
+    orders::{Picks, Refusal},
     shore::Shore,
 };
 
@@ -26,7 +26,7 @@ impl Shore {
     /// The labels and the boats for a version's next stage.
     pub(crate) fn audience(&self, version: Version, picks: &Picks) -> Result<(Selection, Roster), Refusal> {
         let (ledger, wished) = (self.node.ledger_of(self.track), &picks.labels);
-        let selection = selection_for(ledger, version, wished);
+        let selection = stages(ledger, version).first().map_or_else(|| wished.clone(), Stage::selection);
         if selection != *wished && !wished.is_everyone() {
             let first = if selection.is_everyone() { "no labels".into() } else { selection.to_string() };
             return Err(Refusal::OtherLabels { version, first });
@@ -44,13 +44,8 @@ impl Shore {
         Ok((selection, roster))
     }
 
-    pub(crate) fn audience_of(&self, rollout: &Rollout) -> Roster {
-        let (ledger, version) = (self.node.ledger_of(self.track), rollout.version);
-        self.selected(version, &selection_for(ledger, version, &rollout.plan.picks.labels))
-    }
-
     /// A boat that is staged already stays among them, whatever its labels have become.
-    fn selected(&self, version: Version, selection: &Selection) -> Roster {
+    pub(super) fn selected(&self, version: Version, selection: &Selection) -> Roster {
         let ledger = self.node.ledger_of(self.track);
         let is_staged = |boat: &Member| stages(ledger, version).iter().any(|stage| stage.includes(boat.id));
         let mut roster = self.credentials.roster(ledger);
@@ -59,10 +54,6 @@ impl Shore {
     }
 }
 
-fn selection_for(ledger: &Ledger, version: Version, wished: &Selection) -> Selection {
-    stages(ledger, version).first().map_or_else(|| wished.clone(), Stage::selection)
-}
-
-fn stages(ledger: &Ledger, version: Version) -> &[Stage] {
+pub(super) fn stages(ledger: &Ledger, version: Version) -> &[Stage] {
     ledger.release(version).map_or(&[], |release| ledger.stages(release))
 }

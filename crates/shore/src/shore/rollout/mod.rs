@@ -3,7 +3,7 @@
 //! The verdict keeps no state, and all that it needs is in the signed stages and the boats' latest reports. So a shore
 //! that restarts carries on as soon as the boats have reported again.
 //!
-//! - `audience`, `cohort`, `retry`: the stages that shore signs.
+//! - `settings`, `audience`, `cohort`, `retry`: the stages that shore signs.
 //! - `clock`, `case`: what the verdict is told.
 //! - `trials`: what the verdict answered, and what of that goes in the audit log.
 //! - `recalls`: the rollback of a sick version. A pause or a gate stops stages, and never that.
@@ -20,6 +20,7 @@ mod clock;
 mod cohort;
 mod recalls;
 mod retry;
+mod settings;
 mod steering;
 mod trials;
 

@@ -7,9 +7,10 @@
 use driftnet_node::Ticket;
 use driftnet_release::{Stage, Version, verdict};
 
+use super::audience::among;
 use crate::{
     log::{AuditAction, Author, Ending},
-    orders::{Refusal, Rollout, Step, has_twin},
+    orders::{Picks, Refusal, Rollout, Step, has_twin},
     shore::Shore,
     timers::{EXTRA_DRAW_DELAY, STAGE_RETRY_INTERVAL},
 };
@@ -19,6 +20,7 @@ enum Move {
     Sign(Step),
     End(Ending),
     LookAgain,
+    RepeatPause,
 }
 
 impl Shore {
@@ -44,6 +46,7 @@ impl Shore {
                 self.look_at = self.now;
                 self.node.review_now(self.now);
             }
+            Some(Move::RepeatPause) => self.audit(version, AuditAction::Paused, None),
             None => {}
         }
     }
@@ -53,13 +56,12 @@ impl Shore {
             return Some(Move::End(ending));
         }
         if rollout.paused {
-            return None;
+            return self.state.track(self.track).steering.is_pause_disputed.then_some(Move::RepeatPause);
         }
         let ledger = self.node.ledger_of(self.track);
-        let step_after = |percent| rollout.step_after(percent, &self.audience_of(rollout));
         let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
         else {
-            return step_after(0.0).map(Move::Sign);
+            return self.step_after(0.0).map(Move::Sign);
         };
         let trial = self.judging.trial(stage).filter(|trial| trial.verdict().is_some())?;
         match &trial.answer.verdict {
@@ -69,14 +71,20 @@ impl Shore {
             _ if !rollout.runs_itself() || rollout.percent_after(stage.percent).is_none() => None,
             // A verdict from before a `resume` may rest on old reports.
             _ if trial.prospect.next_percent.is_none() => Some(Move::LookAgain),
-            verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
+            verdict::Verdict::Promote => self.step_after(stage.percent).map(Move::Sign),
             verdict::Verdict::TossAgain(widening)
                 if trial.wants_more_since.is_some_and(|since| self.now - since >= EXTRA_DRAW_DELAY) =>
             {
-                Some(Move::Sign(rollout.extra_step(widening, stage, &self.audience_of(rollout))))
+                Some(Move::Sign(self.rollout()?.extra_step(widening, stage)))
             }
             _ => None,
         }
+    }
+
+    /// The stage of the rollout under way that follows `percent`.
+    pub(crate) fn step_after(&self, percent: f64) -> Option<Step> {
+        let rollout = self.rollout()?;
+        rollout.step_after(percent, self.selected(rollout.version, &rollout.plan.picks.labels).boats.len())
     }
 
     /// Why the rollout of this version cannot go on, whatever its verdict.
@@ -103,7 +111,11 @@ impl Shore {
                 && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
         };
         let stage = self.node.ledger_of(self.track).staged().map(|(_, stage)| stage).find(is_due)?;
-        Some(Step::ending_holdback(stage))
+        let (mut settings, roster) = (self.settings(stage.version), self.credentials.roster(self.node.ledger()));
+        for names in [&mut settings.picks.pin, &mut settings.picks.exclude] {
+            Picks::keep(names, &among(&roster, stage), |_| false);
+        }
+        Some(Step::ending_holdback(stage, &settings))
     }
 
     /// How much longer a release's newest stage holds boats back. `None` if it holds none.

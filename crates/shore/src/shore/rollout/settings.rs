@@ -1,0 +1,64 @@
+//! A version's settings. Every stage is signed with these, whoever asks for it.
+//!
+//! Each setting is as the operator last named it. If the log does not say, it is as the newest stage has it, or else the default.
+
+use driftnet_release::{Member, Roster, Stage, Version};
+
+use crate::{
+    orders::{Named, Pick, Picks, Plan, Refusal, Rollout, Watch},
+    shore::Shore,
+};
+
+impl Shore {
+    pub(crate) fn settings(&self, version: Version) -> Plan {
+        self.with_order(version, &Named::default())
+    }
+
+    /// The settings that the version would have after an order, whose own picks are `picks`.
+    pub(crate) fn settings_after(&self, version: Version, order: &Named, picks: &Picks) -> Result<Plan, Refusal> {
+        let fleet = self.credentials.roster(self.node.ledger());
+        picks.resolve(&fleet)?;
+        let mut freed = order.boats.iter().filter(|(_, pick)| **pick == Pick::ByLot);
+        match freed.find(|(name, _)| fleet.boats.iter().all(|boat| boat.name != **name)) {
+            Some((name, _)) => Err(Refusal::NoSuchBoat(name.clone())),
+            None => Ok(self.with_order(version, order)),
+        }
+    }
+
+    /// The rollout under way, with its version's settings.
+    pub(crate) fn rollout(&self) -> Option<Rollout> {
+        let &Rollout { version, paused, .. } = self.state.track(self.track).rollout()?;
+        Some(Rollout { version, plan: self.settings(version), paused })
+    }
+
+    fn with_order(&self, version: Version, order: &Named) -> Plan {
+        let ledger = self.node.ledger_of(self.track);
+        let newest = ledger.staged().find(|(release, _)| release.version == version).map(|(_, stage)| stage);
+        let mut named = self.state.track(self.track).steering.named(version);
+        // The first stage fixes the labels.
+        named.labels.take_if(|_| newest.is_some());
+        named.add(order);
+        let signed = newest.map(|it| (Watch::of(&it.plan), picks_of(it, &self.credentials.roster(ledger))));
+        let (watch, picks) = signed.unwrap_or_default();
+        let mut plan = named.applied_to(watch, picks);
+        if plan.picks.pin.len() + plan.picks.exclude.len() > 0 {
+            // An earlier order's boat may since have been revoked, relabelled, or taken in by the last stage.
+            let mut audience = self.selected(version, &plan.picks.labels);
+            let is_new = |name: &String| order.boats.contains_key(name);
+            Picks::keep(&mut plan.picks.pin, &audience, is_new);
+            let stages = super::audience::stages(ledger, version);
+            audience.boats.retain(|boat| !stages.iter().any(|stage| stage.includes(boat.id)));
+            Picks::keep(&mut plan.picks.exclude, &audience, is_new);
+        }
+        plan
+    }
+}
+
+fn picks_of(stage: &Stage, roster: &Roster) -> Picks {
+    let name = |boat: &Member| boat.name.clone();
+    Picks {
+        pin: stage.plan.lots.pinned().filter_map(|boat| roster.get(boat)).map(name).collect(),
+        exclude: roster.boats.iter().filter(|boat| stage.excluded.contains(boat.id.0)).map(name).collect(),
+        labels: stage.selection(),
+    }
+}
