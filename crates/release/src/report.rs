@@ -143,6 +143,13 @@ impl Tracked for Report {
     const TRACK_KIND: u8 = kind::TRACK_REPORT;
 }
 
+impl State {
+    /// What a boat says of a track that it has never run. Any other boat that names no model says why it is waiting.
+    pub fn of_a_relay(newest: Version) -> Self {
+        Self { running: None, newest, held_percent: 0, waiting: None, refused: None }
+    }
+}
+
 impl Health {
     /// Whether the boat has got worse on a staged version, has left one for good, or could not load the one on trial.
     pub fn is_unhealthy(&self, state: &State) -> bool {

@@ -40,8 +40,8 @@ pub use self::{
     keys::{Credentials, Membership, SigningRequest},
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, History, PastRollback, Token},
     orders::{
-        Addressees, Caller, Course, HeldShare, HoldBack, Named, Order, Pick, Picks, Plan, Refusal, Role, Rollout, Shown, Staging, TokenHash,
-        Watch, rollback,
+        Addressees, Caller, Course, HeldShare, HoldBack, Named, Order, Pick, Picks, Plan, Refusal, Role,
+        Rollout, Shown, Staging, TokenHash, Watch, rollback,
     },
     reports::Heard,
     shore::{Listed, Patience, Shore, notes_of_restore},

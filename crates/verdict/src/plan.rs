@@ -203,7 +203,7 @@ impl Toss {
 
 impl Lots {
     /// The boats that the operator chose.
-    pub(crate) fn pinned(&self) -> impl Iterator<Item = BoatId> {
+    pub fn pinned(&self) -> impl Iterator<Item = BoatId> {
         let tosses = self.draws.iter().flat_map(|draw| &draw.tosses);
         tosses.filter(|toss| toss.controls.is_empty()).map(|toss| toss.drawn)
     }

@@ -176,7 +176,7 @@ fn trouble(alert: &Alert) -> String {
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
         Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
-        Alert::UnknownBoats => "shore hears boats that its roster lacks, and cannot watch them".into(),
+        Alert::UnknownBoats => "shore has heard of boats that its roster lacks, and cannot watch them".into(),
     }
 }
 

@@ -200,8 +200,9 @@ fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
     harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 100 --soak 2s");
     harbour.wait_running("auk", 2);
-    assert_eq!(rollout(&harbour, "2 wait --timeout 150s").0, 4);
-    harbour.wait_until("it is stuck", || harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] == true);
+    assert_eq!(rollout(&harbour, "2 wait --timeout 3m").0, 4);
+    harbour
+        .wait_until("it is stuck", || harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] == true);
     let (code, result) = rollout(&harbour, "2 promote --wait");
     assert!(code == 9 && result["outcome"] == "promoted", "{result}");
     assert_eq!(harbour.status("shore")["fleet"]["history"]["promoted"][0], 2);

@@ -5,7 +5,12 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::{browser::Browser, harbour::Harbour, stations_can_be_watched::http};
+use crate::{
+    a_withdrawal_counts_as_a_recall::{publish_with_the_new_key, rotate_and_free},
+    browser::Browser,
+    harbour::Harbour,
+    stations_can_be_watched::http,
+};
 
 fn wait_reported(harbour: &Harbour, boat: usize, version: u32) {
     harbour.wait_until(&format!("shore knows that boat {boat} runs {version}"), || {
@@ -265,12 +270,125 @@ fn a_hold_awaits_no_word_on_a_track_that_the_boat_does_not_run() {
     with_a_boat_that_never_ran_a_track().at_shore("hold 1h brant --wait --timeout 2m");
 }
 
-/// An open bug: a boat that only relays a track never reports on it.
 #[test]
-#[should_panic(expected = "until brant is cleared")]
 fn a_boat_that_never_ran_a_track_is_cleared_of_its_rollback() {
     let harbour = with_a_boat_that_never_ran_a_track();
     harbour.wait_until("brant is cleared", || {
         !harbour.at_shore("status --track sonar").contains("not reverted")
     });
+}
+
+fn replace_shore(harbour: &mut Harbour, command: &str) {
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok(&format!("{command} --out shore"));
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour
+        .wait_until("it has caught up", || harbour.at_shore("status --audit").contains("since the restore"));
+}
+
+#[test]
+fn a_new_shore_lists_a_boat_that_lost_its_label_and_clears_one_that_never_had_it() {
+    let mut harbour = Harbour::running(&["auk", "brant", "coot"]);
+    harbour.ok("label auk,brant --add deep --fleet fleet");
+    harbour.ok("new-track sonar --fleet fleet --model model1 --only deep");
+    harbour.at_shore("import fleet/sonar.track");
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --key fleet/release.key --track sonar");
+    harbour.at_shore("stage 2 --percent 100 --track sonar");
+    harbour.wait_for("brant", "activated", 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.ok("label brant --remove deep --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_for("auk", "activated", 2);
+    replace_shore(&mut harbour, "new-shore --fleet fleet");
+    harbour.at_shore("rollback 2 --track sonar");
+    harbour.wait_until("only brant is listed", || {
+        let status = harbour.at_shore("status --track sonar");
+        status.lines().any(|line| line.contains("1 boat has not reverted") && line.contains("brant"))
+    });
+}
+
+#[test]
+fn a_restored_shore_lists_a_boat_on_a_withdrawn_version_that_the_fleet_has_moved_past() {
+    let mut harbour = Harbour::running(&["auk", "brant", "coot"]);
+    harbour.at_shore("backup copy");
+    harbour.release(2);
+    harbour.wait_running("brant", 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate --fleet fleet --records records release --withdraw 2");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    publish_with_the_new_key(&harbour, 3);
+    harbour.at_shore("stage 3 --percent 100");
+    ["auk", "coot"].iter().for_each(|boat| harbour.wait_running(boat, 3));
+    replace_shore(&mut harbour, "restore copy");
+    wait_listed(&harbour, &[2]);
+}
+
+fn wait_listed(harbour: &Harbour, boats: &[u16]) {
+    harbour.wait_until(&format!("only {boats:?} are listed"), || {
+        harbour.status("shore")["overview"]["unreverted"][0]["boats"] == json!(boats)
+    });
+}
+
+#[test]
+fn a_boat_on_a_withdrawn_version_stays_listed_whatever_becomes_of_the_next_with_its_number() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    ["auk", "brant"].iter().for_each(|boat| harbour.wait_running(boat, 2));
+    harbour.stop("brant", Signal::KILL);
+    harbour.at_shore("export records --records-only");
+    rotate_and_free(&harbour, "records", &[2]);
+    harbour.at_shore("import fleet/amendments --withdraw");
+    wait_reported(&harbour, 0, 1);
+    publish_with_the_new_key(&harbour, 2);
+    harbour.at_shore("stage 2 --percent 50 --pin auk");
+    wait_reported(&harbour, 0, 2);
+    wait_listed(&harbour, &[2]);
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    wait_listed(&harbour, &[2]);
+    harbour.stop("auk", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    wait_listed(&harbour, &[1, 2]);
+}
+
+/// Brant is enrolled after the backup, takes this stage and goes off. Returns the status of a restored shore that rolls it back.
+fn status_without_a_later_boat(stage: &str) -> String {
+    let mut harbour = Harbour::empty(&["auk", "brant"]);
+    harbour.write_model(1);
+    harbour.ok("new-fleet fleet --model model1");
+    harbour.ok("enrol --fleet fleet --out . auk");
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.ok("enrol --fleet fleet --out . brant");
+    ["shore", "auk", "brant"].iter().for_each(|station| harbour.configure(station, ""));
+    harbour.at_shore("backup copy");
+    harbour.copy("fleet/roster", "shore/identity");
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.at_shore(stage);
+    ["auk", "brant"].iter().for_each(|boat| harbour.wait_running(boat, 2));
+    harbour.stop("brant", Signal::KILL);
+    // Auk may still hold a report of brant's.
+    harbour.stop("auk", Signal::TERM);
+    harbour.start("auk");
+    replace_shore(&mut harbour, "restore copy");
+    harbour.at_shore("rollback 2");
+    assert_unreverted(&harbour, 2, &[]);
+    harbour.at_shore("status")
+}
+
+#[test]
+fn a_stage_that_names_a_boat_which_the_roster_lacks_bars_the_all_clear() {
+    let status = status_without_a_later_boat("stage 2 --percent 90");
+    assert!(!status.contains("Each boat") && status.contains("roster lacks"), "{status}");
+}
+
+/// An open bug, 14.3: no record names the boat.
+#[test]
+#[should_panic(expected = "a false all-clear")]
+fn so_does_a_stage_for_everyone() {
+    assert!(!status_without_a_later_boat("stage 2 --percent 100").contains("Each boat"), "a false all-clear");
 }

@@ -296,7 +296,8 @@ impl Fleet for SimFleet {
 
     fn stage(&mut self, given: Given, version: u32, percent: f64, step_back: bool) -> Result<()> {
         let watch = Watch { step_back, ..Watch::default() };
-        let staging = Staging { version: Version(version), percent, watch, picks: Picks::default(), named: None };
+        let staging =
+            Staging { version: Version(version), percent, watch, picks: Picks::default(), named: None };
         let order = Errand::Order(self.world.track_of(version), Order::Stage(staging));
         self.disturb(given.via).0.errands.add(order, Some(given));
         Ok(())

@@ -60,7 +60,13 @@ fn boats_that_are_down_on_any_version_do_not_hold_a_rollout() {
     let broken: Vec<_> = all_but(&sea.canaries()).into_iter().take(4).collect();
     sea.sail(100, down(&broken));
     let picks = Picks { labels: Default::default(), pin: names(&broken[..3]), exclude: Vec::new() };
-    sea.order(Order::Stage(Staging { version: NEW, percent: 25.0, watch: Watch::default(), picks, named: None }));
+    sea.order(Order::Stage(Staging {
+        version: NEW,
+        percent: 25.0,
+        watch: Watch::default(),
+        picks,
+        named: None,
+    }));
     check!(sea, sea.reaches(100.0, 7 * MINUTE, down(&broken)));
 }
 

@@ -93,7 +93,8 @@ fn a_smaller_share_of_a_larger_fleet_widens_a_stage() {
     enrol(&mut sea, 200);
     sea.stage(NEW, 6.0);
     assert_eq!((staged(&sea).len(), sea.percent()), (24, 10.0));
-    let narrower = Staging { version: NEW, percent: 5.0, watch: Watch::default(), picks: Picks::default(), named: None };
+    let narrower =
+        Staging { version: NEW, percent: 5.0, watch: Watch::default(), picks: Picks::default(), named: None };
     assert!(sea.shore.order(Order::Stage(narrower)).unwrap().unwrap_err().contains("only widen"));
 }
 
@@ -101,7 +102,8 @@ fn a_smaller_share_of_a_larger_fleet_widens_a_stage() {
 fn a_canary_cannot_be_excluded() {
     let mut sea = Sea::rolling_out(gated(NINE_CANARIES));
     let picks = excluding(&sea.canaries()[..1]);
-    let stage = Staging { version: NEW, percent: 10.0, watch: Watch::default(), picks: picks.clone(), named: None };
+    let stage =
+        Staging { version: NEW, percent: 10.0, watch: Watch::default(), picks: picks.clone(), named: None };
     for order in [Order::Stage(stage), Order::Begin(NEW, Plan { picks, ..gated(NINE_CANARIES) })] {
         assert!(sea.shore.order(order).unwrap().is_err_and(|it| it.contains("already includes")));
     }

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use driftnet_lab::seed::{Dice, dice};
-use driftnet_release::{BoatId, Score, Version, verdict::{Better, Metric}};
+use driftnet_release::{
+    BoatId, Score, Version,
+    verdict::{Better, Metric},
+};
 use driftnet_shore::*;
 
 use crate::sea::{
@@ -61,7 +64,9 @@ fn a_rollout_goes_on_with_the_rules_that_a_stage_named() {
         version: NEW,
         percent: 10.0,
         watch: watch.clone(),
-        picks: Picks::default(), named: None }));
+        picks: Picks::default(),
+        named: None,
+    }));
     sea.shore.restart();
     sea.sail(10, well);
     sea.order(Order::Promote(NEW));
@@ -78,7 +83,8 @@ fn naming(named: Named) -> Plan {
 fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: bool) -> Named {
     let mut named = Named::default();
     let mut names_it = || dice.u32(..4) == 0;
-    let [soak, drop, metric, step_back, boat, stages, gate, share, time] = std::array::from_fn(|_| names_it());
+    let [soak, drop, metric, step_back, boat, stages, gate, share, time] =
+        std::array::from_fn(|_| names_it());
     if soak {
         wanted.watch.soak_s = *named.soak_s.insert(dice.u32(40..90));
     }
@@ -99,7 +105,9 @@ fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: b
     }
     for name in names(&unstaged[..unstaged.len().min(3)]).into_iter().filter(|_| boat) {
         let pick = [Pick::Pinned, Pick::Excluded, Pick::ByLot][dice.usize(..3)];
-        for (list, its) in [(&mut wanted.picks.pin, Pick::Pinned), (&mut wanted.picks.exclude, Pick::Excluded)] {
+        for (list, its) in
+            [(&mut wanted.picks.pin, Pick::Pinned), (&mut wanted.picks.exclude, Pick::Excluded)]
+        {
             list.retain(|it| *it != name);
             list.extend((pick == its).then(|| name.clone()));
         }
@@ -134,7 +142,8 @@ fn whatever_orders_and_restarts_come_each_stage_has_what_was_last_named() {
         let (mut wanted, mut checked) = (naming(Named::default()), BTreeSet::new());
         for turn in 0..30 {
             let ledger = sea.shore.node.ledger();
-            let unstaged = Vec::from_iter((1..=BOATS).filter(|&it| !ledger.allows(&RELEASE.release, BoatId(it))));
+            let unstaged =
+                Vec::from_iter((1..=BOATS).filter(|&it| !ledger.allows(&RELEASE.release, BoatId(it))));
             let (was_under_way, percent) = (sea.shore.view().rollout.is_some(), sea.percent());
             let signer = match dice.u32(..10) {
                 0..3 => {
@@ -210,8 +219,8 @@ fn a_stage_at_the_same_share_still_awaits_its_pinned_boat() {
 fn the_end_of_a_holdback_has_a_rule_that_was_named_in_the_last_stage() {
     let course = Course { stages: Some(vec![100.0]), held_for_s: Some(900), ..Course::default() };
     let drop = Some(Score::new(0.1));
-    let mut sea =
-        Sea::rolling_out(naming(Named { course, ..Named::default() })).begin(naming(Named { drop, ..Named::default() }));
+    let mut sea = Sea::rolling_out(naming(Named { course, ..Named::default() }))
+        .begin(naming(Named { drop, ..Named::default() }));
     check!(sea, sea.sail_until(30 * MINUTE, well, |sea| sea.is_complete() && unstaged(sea) == 0).is_some());
     assert_eq!(sea.trial().watch.drop, drop);
 }

@@ -79,3 +79,32 @@ fn a_newer_release_does_not_hide_that_a_boat_is_bound_for_the_version() {
         assert_eq!(unreverted(&shore), listed);
     }
 }
+
+/// The boat writes a report every 200 seconds, and each takes so long to come. Returns the age that shore gives the last.
+fn age_after(delays_s: &[u64]) -> u64 {
+    let mut shore = ShoreAlone::new();
+    let mut age = None;
+    for (&delay_s, turn) in delays_s.iter().zip(1..) {
+        let report = Report { serial: 200 * turn, ..shore.report(1) };
+        shore.wait(delay_s);
+        shore.deliver(report.sign(&key(1), &FLEET.trust));
+        age = shore.view().boats[0].heard_s_ago;
+        shore.wait(200 - delay_s);
+    }
+    age.unwrap()
+}
+
+#[test]
+fn a_report_that_was_long_on_its_way_is_shown_as_old() {
+    for delays_s in [&[0, 120][..], &[150, 0, 60, 120]] {
+        assert!((114..=120).contains(&age_after(delays_s)), "{delays_s:?}: {}", age_after(delays_s));
+    }
+    assert_eq!(age_after(&[0, 120, 0]), 0);
+}
+
+/// An open bug: shore has no faster report to measure it by.
+#[test]
+#[should_panic(expected = "it looks new")]
+fn so_is_the_first_that_shore_has_of_a_boot() {
+    assert!(age_after(&[120]) >= 114, "it looks new");
+}

@@ -180,7 +180,13 @@ fn a_stage_does_not_inherit_the_verdict_of_another_with_its_share() {
     check!(sea, sea.sail_until(7 * MINUTE, well, is_healthy).is_some());
     sea.sail(2 * MINUTE, well);
     let watch = Watch { soak_s: 3600, ..Watch::default() };
-    sea.order(Order::Stage(Staging { version: NEW, percent: 4.5, watch, picks: Picks::default(), named: None }));
+    sea.order(Order::Stage(Staging {
+        version: NEW,
+        percent: 4.5,
+        watch,
+        picks: Picks::default(),
+        named: None,
+    }));
     sea.shore.restart();
     check!(sea, sea.sail_until(5 * MINUTE, well, is_healthy).is_none());
 }

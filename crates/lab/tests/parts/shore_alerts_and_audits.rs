@@ -269,7 +269,13 @@ fn every_order_is_audited_under_the_name_of_whoever_gave_it() {
     let mut shore = ShoreAlone::new();
     shore.hear(1..=BOATS, well);
     shore.wait(5);
-    let staging = Staging { version: NEW, percent: 100.0, watch: Watch::default(), picks: Picks::default(), named: None };
+    let staging = Staging {
+        version: NEW,
+        percent: 100.0,
+        watch: Watch::default(),
+        picks: Picks::default(),
+        named: None,
+    };
     let boat = shore.view().boats.remove(0).name;
     let orders = [Order::Stage(staging), Order::Retry(NEW, vec![boat]), Order::Begin(NEW, Plan::default())];
     for order in orders.into_iter().chain([Order::Pause(NEW), Order::Resume(NEW), Order::Abort(NEW)]) {
@@ -374,7 +380,13 @@ fn a_recall_alerts_below_the_version_on_trial() {
     assert_eq!(shore.publish(&third), Some(Ok(())));
     shore.hear(1..=BOATS, well);
     let stage = |version, percent| {
-        Order::Stage(Staging { version, percent, watch: Watch::default(), picks: Picks::default(), named: None })
+        Order::Stage(Staging {
+            version,
+            percent,
+            watch: Watch::default(),
+            picks: Picks::default(),
+            named: None,
+        })
     };
     assert_eq!(shore.order(stage(NEW, 25.0)), Some(Ok(())));
     assert_eq!(shore.order(stage(third.release.version, 0.5)), Some(Ok(())));

@@ -220,7 +220,10 @@ fn a_captured_boat_cannot_make_itself_the_canary() {
             report.neighbours = vec![BoatId(if report.boat.0 == BOATS { behind } else { 0 })];
         });
         let (version, watch, picks) = (next.release.version, Watch::default(), Picks::default());
-        assert_eq!(shore.order(Order::Stage(Staging { version, percent: 0.5, watch, picks, named: None })), Some(Ok(())));
+        assert_eq!(
+            shore.order(Order::Stage(Staging { version, percent: 0.5, watch, picks, named: None })),
+            Some(Ok(()))
+        );
         shore.cohorts[0].1.contains(&BoatId(BOATS))
     };
     assert!((2..10).filter(was_the_canary).count() <= 1);

@@ -14,7 +14,13 @@ fn shore() -> ShoreAlone {
 }
 
 fn stage(percent: f64) -> Order {
-    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks: Picks::default(), named: None })
+    Order::Stage(Staging {
+        version: NEW,
+        percent,
+        watch: Watch::default(),
+        picks: Picks::default(),
+        named: None,
+    })
 }
 
 #[test]

@@ -14,7 +14,8 @@ fn a_staged_version_that_nobody_has_raises_an_alert_until_its_delta_comes() {
     let version = lost.release.version;
     shore.submit(&lost.records[0]).unwrap().unwrap();
     shore.hear(1..=1, |_| {});
-    let staging = Staging { version, percent: 3.0, watch: Default::default(), picks: Default::default(), named: None };
+    let staging =
+        Staging { version, percent: 3.0, watch: Default::default(), picks: Default::default(), named: None };
     shore.order(Order::Stage(staging)).unwrap().unwrap();
     shore.wait(290);
     assert!(!shore.view().alerts.contains(&Alert::BytesLost(version)));

@@ -1,12 +1,13 @@
 //! A boat's side of a rollout. The boat measures, and shore judges.
 //!
 //! - `monitor` keeps the measurements, with `sampler`, `staged`, `turns` and `saved`.
-//! - `reporter` decides when shore needs to hear from the boat, with `rota`, `progress` and `flood_timer`.
+//! - `reporter` decides when shore needs to hear from the boat, with `rota`, `progress`, `relayed` and `flood_timer`.
 //! - `state` says what the boat runs, and why it is waiting.
 
 mod flood_timer;
 mod monitor;
 mod progress;
+mod relayed;
 mod reporter;
 mod rota;
 mod sampler;

@@ -17,6 +17,7 @@ use super::{
     Monitor,
     flood_timer::FloodTimer,
     progress::DownloadProgress,
+    relayed::Relayed,
     rota,
     timers::{DIAGNOSIS_INTERVAL, FIRST_LIST_TIMEOUT, FIRST_REPEAT, FIRST_REQUEST_REPEAT, HEARTBEAT},
 };
@@ -66,6 +67,7 @@ pub(crate) struct Reporter {
     reported_diagnosis: Diagnosis,
     next_diagnosis_at: Time,
     progress: DownloadProgress,
+    relayed: Relayed,
 }
 
 /// What a boat must know of its restarts, so that shore hears of them however short they are.
@@ -125,6 +127,7 @@ impl Reporter {
             reported_diagnosis: Diagnosis::default(),
             next_diagnosis_at: now,
             progress: DownloadProgress::default(),
+            relayed: Relayed::default(),
         }
     }
 
@@ -212,6 +215,22 @@ impl Reporter {
         if let Some(stamp) = router.questions.take_owed(link.now) {
             let report = self.sign(link, &draft, stamp, true);
             router.relay.post(link, Envelope { priority: Priority::Soon, report });
+        }
+    }
+
+    /// Takes the place of [`Self::report`] on a track that the boat has never run.
+    pub fn report_as_relay(&mut self, link: &mut Link, ledger: &Ledger, router: &mut Router) {
+        if let Some(stamp) = self.relayed.take_turn(link, ledger, router) {
+            let bare = Report::new(link.id, State::of_a_relay(ledger.newest_live().version));
+            let report = Report {
+                track: ledger.track(),
+                boot: self.boot,
+                serial: self.next_serial(link.now),
+                stamp,
+                ..bare
+            };
+            let report = report.sign(&self.key, ledger.trust());
+            router.relay.post(link, Envelope { priority: Priority::Whenever, report });
         }
     }
 
@@ -340,8 +359,12 @@ impl Reporter {
         self.sign(link, draft, stamp.unwrap_or_default(), has_line)
     }
 
+    fn next_serial(&mut self, now: Time) -> u32 {
+        self.serial = (self.serial + 1).max((now - self.booted_at).as_secs() as u32);
+        self.serial
+    }
+
     fn sign(&mut self, link: &mut Link, draft: &Draft, stamp: Stamp, has_line: bool) -> Bytes {
-        self.serial = (self.serial + 1).max((link.now - self.booted_at).as_secs() as u32);
         let measurements = match draft.state.running.or(draft.health.last_ran) {
             Some(version) => draft.logbook.measurements_of(link.now, version.0.into()),
             None => draft.logbook.measurements(link.now),
@@ -351,7 +374,7 @@ impl Reporter {
             track: draft.ledger.track(),
             boat: link.id,
             boot: self.boot,
-            serial: self.serial,
+            serial: self.next_serial(link.now),
             state: draft.state,
             download_ms: self.progress.took_ms(),
             health: Health { watched_s: measurements.ran_s, measurements, ..draft.health.clone() },

@@ -20,6 +20,8 @@ pub(super) const FIRST_REQUEST_REPEAT: Duration = seconds(15);
 pub(super) const DIAGNOSIS_INTERVAL: Duration = seconds(300);
 /// The least time between two progress reports, unless the download passes a mark.
 pub(super) const MIN_PROGRESS_INTERVAL: Duration = seconds(20);
+/// The longest wait before a boat says again that it has never run a track.
+pub(super) const LONGEST_RELAYED_REPEAT: Duration = seconds(6 * 3600);
 
 // Each boat's turn for routine news.
 

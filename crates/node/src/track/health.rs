@@ -44,6 +44,7 @@ impl Track {
         };
         let Shared { link, out, ledgers, ledger, gossip, table, router } = shared;
         if self.only_relays {
+            reporter.report_as_relay(link, ledger, router);
             return monitor.save(link.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;

@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use driftnet_base::{Recent, Time};
-use driftnet_release::{BoatId, HookFailure, Report, Stamp, State, Verified, Version};
+use driftnet_base::{Recent, Time, millis};
+use driftnet_release::{BoatId, Epoch, HookFailure, Report, Stamp, State, Verified, Version};
 
 use super::boots::{Boots, Span};
-use crate::timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY};
+use crate::timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY, SERIAL_LEAD};
 
 /// How many lists shore remembers the time of, which covers at least ten minutes.
 const LISTS_KEPT: usize = 64;
@@ -26,6 +26,15 @@ pub enum Heard {
     Never,
 }
 
+/// What the records have under the number of a forbidden version.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fate {
+    RolledBack(Epoch),
+    Dropped,
+    /// A live release has taken the number.
+    Succeeded,
+}
+
 pub struct ReportTable {
     /// Shore's boot number. Its missing-report lists carry it to the boats, and their reports bring it back.
     boot: u32,
@@ -34,8 +43,10 @@ pub struct ReportTable {
     /// When each of the latest lists was signed.
     signed: Recent<(Stamp, Time), LISTS_KEPT>,
     rows: BTreeMap<BoatId, Row>,
+    /// For each boat that has said that it never ran the track: the newest version that it knew, and a time before it spoke.
+    relays: BTreeMap<BoatId, (Version, Time)>,
     /// When this run first saw that each version is rolled back or withdrawn.
-    forbidden_since: BTreeMap<Version, Time>,
+    forbidden_since: BTreeMap<Version, (Time, Fate)>,
     /// The boats whose last word is too old to clear them of such a version.
     to_ask_again: Vec<BoatId>,
 }
@@ -44,7 +55,7 @@ pub struct ReportTable {
 pub(crate) struct LastRan {
     pub state: State,
     pub bound_for: Option<Version>,
-    pub heard_at: Time,
+    pub written_by: Time,
     boot: u16,
     /// When shore signed the latest list that this start of the boat has named, so the report is no older.
     written_after: Option<Time>,
@@ -53,11 +64,11 @@ pub(crate) struct LastRan {
 }
 
 impl LastRan {
-    fn new(now: Time, report: &Report, written_after: Option<Time>, earlier: Option<Self>) -> Self {
+    fn new(written_by: Time, report: &Report, written_after: Option<Time>, earlier: Option<Self>) -> Self {
         let mut word = Self {
             state: report.state,
             bound_for: report.health.bound_for,
-            heard_at: now,
+            written_by,
             boot: report.boot,
             written_after,
             dropped: Recent::default(),
@@ -76,6 +87,8 @@ struct Row {
     /// Whether the report named the boot that shore's lists then had.
     is_current: bool,
     heard_at: Time,
+    /// When the report was written, if the fastest of its boot's reports took no time to come.
+    written_at: Time,
     /// Shore's stamp when a new report last came, of any boot.
     heard_under: Stamp,
     boots: Boots,
@@ -97,6 +110,14 @@ impl Row {
 
     fn is_unconfirmed_until(&self, time: Time) -> bool {
         self.unconfirmed_since.is_some_and(|since| time - since >= NO_MODEL_AFTER)
+    }
+
+    /// Serial numbers count the seconds of a boot, by a clock that may lose one in a thousand.
+    fn date(&mut self, now: Time, report: &Report, written_after: Option<Time>) {
+        let lasted =
+            report.serial.checked_sub(self.report.serial).filter(|_| report.boot == self.report.boot);
+        let reckoned = lasted.map_or(now, |it| now.min(self.written_at + millis(1001 * u64::from(it))));
+        self.written_at = reckoned.max(written_after.unwrap_or_default());
     }
 
     fn note_failure(&mut self, report: &Report) {
@@ -126,6 +147,7 @@ impl ReportTable {
             stamp: Stamp { number: 0, shore_boot: boot },
             signed: Recent::default(),
             rows: BTreeMap::new(),
+            relays: BTreeMap::new(),
             forbidden_since: BTreeMap::new(),
             to_ask_again: Vec::new(),
         }
@@ -160,6 +182,12 @@ impl ReportTable {
 
     /// Ignores a report that is a repeat, or was overtaken on its way.
     pub fn enter(&mut self, now: Time, report: Verified<Report>) {
+        let signed = self.signed.iter().find(|(stamp, _)| *stamp == report.stamp).map(|&(_, at)| at);
+        if report.state == State::of_a_relay(report.state.newest) {
+            let known = self.relays.get(&report.boat).map(|&(_, at)| at);
+            let word = signed.filter(|_| signed > known).map(|at| (report.state.newest, at));
+            return self.relays.extend(word.map(|word| (report.boat, word)));
+        }
         let signs_lists = self.stamp.shore_boot == self.boot;
         let is_current = report.stamp.shore_boot == self.boot;
         if signs_lists && !is_current && self.current(report.boat).is_some() {
@@ -169,6 +197,7 @@ impl ReportTable {
             report: report.clone(),
             is_current,
             heard_at: now,
+            written_at: now,
             heard_under: self.stamp,
             boots: Boots::default(),
             is_contested: false,
@@ -187,8 +216,7 @@ impl ReportTable {
         if signs_lists {
             row.boots.forget_namesake(&report, named);
         }
-        let signed = self.signed.iter().find(|(stamp, _)| *stamp == report.stamp);
-        let span = signed.map(|&(_, at)| Span::of(now, &report, at));
+        let span = signed.map(|at| Span::of(now, &report, at));
         if !row.boots.enter(now, &report, named, self.stamp.number, span) {
             return;
         }
@@ -196,13 +224,15 @@ impl ReportTable {
         if row.is_contested {
             return;
         }
+        self.relays.remove(&report.boat);
+        row.date(now, &report, signed);
         row.note_model(now, &report);
         row.note_failure(&report);
         // A report that may be a replay does not outlast the next one.
         let is_proven = row.is_current || row.boots.ran_until(row.report.boot) > 0 && !signs_lists;
         let earlier = row.last_ran.take().filter(|_| is_proven);
         row.last_ran = match report.state.running {
-            Some(_) => Some(LastRan::new(now, &report, signed.map(|&(_, at)| at), earlier)),
+            Some(_) => Some(LastRan::new(now.min(row.written_at + SERIAL_LEAD), &report, signed, earlier)),
             None => earlier,
         };
         (row.report, row.is_current, row.heard_at) = (report, is_current, now);
@@ -231,19 +261,44 @@ impl ReportTable {
         self.rows.get(&boat)?.last_ran.as_ref()
     }
 
-    /// Takes all the versions that are rolled back or withdrawn.
+    /// The newest version that the boat knew, if it has said since this one was forbidden that it never ran the track.
+    pub(crate) fn relayed_after(&self, boat: BoatId, version: Version) -> Option<Version> {
+        let &(newest, written_after) = self.relays.get(&boat)?;
+        (written_after >= self.forbidden_since(version)?).then_some(newest)
+    }
+
+    /// Takes all the versions that are rolled back or withdrawn. No word on one release counts for the next with its number.
     pub(crate) fn note_forbidden(
         &mut self,
         now: Time,
-        versions: BTreeSet<Version>,
+        fates: Vec<(Version, Fate)>,
         to_ask_again: Vec<BoatId>,
     ) {
-        let dated = versions.into_iter().map(|it| (it, self.forbidden_since(it).unwrap_or(now)));
-        (self.forbidden_since, self.to_ask_again) = (dated.collect(), to_ask_again);
+        let before = std::mem::take(&mut self.forbidden_since);
+        for (version, fate) in fates {
+            let since = match (before.get(&version), fate) {
+                (None, _) => now,
+                (Some(&(since, known)), _) if known == fate => since,
+                (Some(&(since, _)), Fate::Succeeded)
+                | (Some(&(since, Fate::RolledBack(_))), Fate::Dropped) => since,
+                _ => {
+                    let words = self.rows.values_mut().flat_map(|row| &mut row.last_ran);
+                    words.for_each(|word| word.dropped.retain(|&it| it != version));
+                    now
+                }
+            };
+            self.forbidden_since.insert(version, (since, fate));
+        }
+        self.to_ask_again = to_ask_again;
     }
 
     pub(crate) fn forbidden_since(&self, version: Version) -> Option<Time> {
-        self.forbidden_since.get(&version).copied()
+        self.forbidden_since.get(&version).map(|&(since, _)| since)
+    }
+
+    /// Whether the last call of `note_forbidden` had a live release under this number.
+    pub(crate) fn was_succeeded(&self, version: Version) -> bool {
+        self.forbidden_since.get(&version).is_some_and(|&(_, fate)| fate == Fate::Succeeded)
     }
 
     pub(crate) fn to_ask_again(&self) -> impl Iterator<Item = BoatId> {
@@ -310,6 +365,11 @@ impl ReportTable {
     /// When shore last had a report from any boat.
     pub(crate) fn last_heard(&self) -> Option<Time> {
         self.rows.values().map(|row| row.heard_at).max()
+    }
+
+    /// How old the boat's report is at least. It may have been long on its way.
+    pub(crate) fn age(&self, boat: BoatId, now: Time) -> Option<Duration> {
+        self.rows.get(&boat).map(|row| now - row.heard_at.min(row.written_at + SERIAL_LEAD))
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {

@@ -3,15 +3,37 @@
 //! A boat that could have got such a version counts until its own signed report clears it. No wall clock takes part, and a
 //! restart of shore forgets only the good news.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use driftnet_release::{BoatId, Content, Stage, Version};
+use driftnet_node::Ledger;
+use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, Version};
 
 use super::Shore;
-use crate::{log::Runners, timers::REVERT_QUESTION_DELAY};
+use crate::{
+    log::{Exposures, Runners},
+    reports::Fate,
+    timers::REVERT_QUESTION_DELAY,
+};
 
-/// Each forbidden version of one track, with its stages. `None` means that some are lost, so any boat may have been in them.
-pub(crate) struct Forbidden<'a>(BTreeMap<Version, Option<Vec<&'a Stage>>>);
+/// A rotation names what it withdraws only by a hash, so shore tries this many numbers above its newest, and so many in all.
+const MOST_AHEAD: u32 = 64;
+const MOST_TRIED: usize = 1024;
+
+pub(crate) struct Forbidden<'a> {
+    /// Each forbidden version of one track, with its stages. `None` means that some are lost, so any boat may have been in them.
+    versions: BTreeMap<Version, (Fate, Option<Vec<&'a Stage>>)>,
+    exposures: Exposures,
+}
+
+impl Forbidden<'_> {
+    /// Whether a boat that names this version has yet to hear that it must not run it.
+    fn bars(&self, version: &Version) -> bool {
+        self.versions.get(version).is_some_and(|(fate, _)| *fate != Fate::Succeeded)
+    }
+}
 
 /// Where one boat stands.
 pub(crate) struct Reverts {
@@ -30,41 +52,56 @@ impl Reverts {
 impl Shore {
     pub(crate) fn forbidden(&self) -> Forbidden<'_> {
         let (ledger, state) = (self.node.ledger_of(self.track), self.state.track(self.track));
-        let mut known = BTreeMap::<_, Vec<_>>::new();
+        let mut exposures = state.exposures.clone();
+        self.missed(ledger).iter().for_each(|missed| exposures.note_runners(missed));
+        let mut known = BTreeMap::new();
         for release in ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it)) {
-            known.entry(release.version).or_default().extend(ledger.stages(release));
+            let (_, stages) =
+                known.entry(release.version).or_insert((Fate::RolledBack(release.epoch), Vec::new()));
+            stages.extend(ledger.stages(release));
         }
-        let unless_lost = |(version, stages): (_, Vec<_>)| {
+        let unless_lost = |(version, (fate, stages)): (_, (_, Vec<_>))| {
             let reached = state.releases.of(version).map_or(0.0, |facts| facts.reached);
             let are_whole = match stages.iter().map(|stage: &&Stage| stage.percent).reduce(f64::max) {
-                Some(widest) => widest >= reached,
-                None => !state.exposures.recalled.contains(&version),
+                Some(widest) => widest >= reached && !exposures.reused.contains(&version),
+                None => !exposures.recalled.contains(&version),
             };
-            (version, are_whole.then_some(stages))
+            (version, (fate, are_whole.then_some(stages)))
         };
-        let dropped = state.exposures.recalled.iter().filter(|&&it| ledger.release(it).is_none());
-        Forbidden(known.into_iter().map(unless_lost).chain(dropped.map(|&it| (it, None))).collect())
+        let fate = |version| if ledger.release(version).is_some() { Fate::Succeeded } else { Fate::Dropped };
+        let gone = exposures.recalled.iter().map(|&it| (it, (fate(it), None)));
+        Forbidden { versions: gone.chain(known.into_iter().map(unless_lost)).collect(), exposures }
     }
 
-    pub(crate) fn reverts_of(&self, boat: BoatId, Forbidden(forbidden): &Forbidden) -> Reverts {
-        let is_on_track = self.node.ledger().trust().is_run_by(self.track, boat);
-        let (exposures, word) = (&self.state.track(self.track).exposures, self.reports.last_ran(boat));
-        let is_exposed = |(&version, stages): (&Version, &Option<Vec<&Stage>>)| {
-            let is_staged = stages.as_ref().is_none_or(|stages| stages.iter().any(|it| it.includes(boat)));
-            let could_get = is_staged && (is_on_track || exposures.could_get(boat, version));
+    pub(crate) fn reverts_of(&self, boat: BoatId, forbidden: &Forbidden) -> Reverts {
+        let (is_on_track, word) =
+            (self.node.ledger().trust().is_run_by(self.track, boat), self.reports.last_ran(boat));
+        let is_exposed = |(&version, (_, stages)): (&Version, &(Fate, Option<Vec<&Stage>>))| {
+            let ran_the_track = is_on_track || forbidden.exposures.could_get(boat, version);
+            let is_for_it = |it: &&Stage| it.includes(boat) && (ran_the_track || !it.is_for_all());
+            let could_get = stages.as_ref().map_or(ran_the_track, |stages| stages.iter().any(is_for_it));
             (could_get || word.is_some_and(|it| it.state.running == Some(version))).then_some(version)
         };
-        let exposed_to: Vec<_> = forbidden.iter().filter_map(is_exposed).collect();
-        let word = word.filter(|_| self.reports.since_start(boat).is_some());
+        let exposed_to: Vec<_> = forbidden.versions.iter().filter_map(is_exposed).collect();
         let is_left = |&version: &Version| {
-            // A boat on an older version could move on to this one, unless it has heard that it must not.
-            word.is_some_and(|word| match word.state.running.cmp(&Some(version)) {
-                std::cmp::Ordering::Less => {
-                    !word.bound_for.iter().chain([&word.state.newest]).any(|it| forbidden.contains_key(it))
-                        && self.reports.is_after_rollback(word, version)
+            let Some(word) = word else {
+                return self
+                    .reports
+                    .relayed_after(boat, version)
+                    .is_some_and(|newest| !forbidden.bars(&newest));
+            };
+            let is_just_barred = forbidden.bars(&version) && self.reports.was_succeeded(version);
+            self.reports.since_start(boat).is_some()
+                && match word.state.running.cmp(&Some(version)) {
+                    Ordering::Greater => true,
+                    Ordering::Equal if forbidden.bars(&version) => false,
+                    // A boat on an older version could move on to this one, unless it has heard that it must not.
+                    _ => {
+                        !word.bound_for.iter().chain([&word.state.newest]).any(|it| forbidden.bars(it))
+                            && !is_just_barred
+                            && self.reports.is_after_rollback(word, version)
+                    }
                 }
-                order => order.is_gt(),
-            })
         };
         Reverts { has_left: exposed_to.iter().copied().filter(is_left).collect(), exposed_to }
     }
@@ -72,43 +109,75 @@ impl Shore {
     /// Finds the boats that would not speak again by themselves, though only a later report can clear them.
     pub(crate) fn watch_reverts(&mut self) {
         let (forbidden, trust) = (self.forbidden(), self.node.ledger().trust());
-        let versions: BTreeSet<_> = forbidden.0.keys().copied().collect();
         let is_due = |it: &Version| {
             self.reports.forbidden_since(*it).is_some_and(|since| self.now - since >= REVERT_QUESTION_DELAY)
         };
         let must_be_asked = |&boat: &BoatId| {
             let Some(state) = self.reports.last_ran(boat).map(|word| word.state) else { return false };
-            if state.running.into_iter().chain([state.newest]).any(|it| versions.contains(&it)) {
+            if state.running.as_ref() > forbidden.versions.keys().next_back()
+                || state.running.iter().chain([&state.newest]).any(|it| forbidden.bars(it))
+            {
                 return false;
             }
             let Reverts { exposed_to, has_left } = self.reverts_of(boat, &forbidden);
             exposed_to.iter().any(|it| has_left.binary_search(it).is_err() && is_due(it))
         };
-        let is_behind = |&boat: &BoatId| {
-            self.reports.last_ran(boat).is_some_and(|word| word.state.running.as_ref() < versions.last())
-        };
         let boats = self.credentials.roster.ever_enrolled(trust).map(|it| it.id);
-        let boats =
-            boats.filter(is_behind).filter(must_be_asked).filter(|&it| !trust.is_revoked(it)).collect();
-        self.reports.note_forbidden(self.now, versions, boats);
+        let boats = boats.filter(must_be_asked).filter(|&it| !trust.is_revoked(it)).collect();
+        let fates = forbidden.versions.iter().map(|(&version, &(fate, _))| (version, fate)).collect();
+        self.reports.note_forbidden(self.now, fates, boats);
     }
 
     /// What the entry of this record must say of the labels, which a later declaration may replace.
     pub(crate) fn runners_to_note(&self, record: &Content) -> Vec<Runners> {
-        let is_concerned = |track| match record {
-            Content::Stage(stage) => stage.track == track,
-            other => matches!(other, Content::Declaration(_)),
+        let (track, serial) = match record {
+            Content::Stage(stage) => (Some(stage.track), 0),
+            Content::Declaration(declared) => (None, declared.declaration.serial),
+            _ => return Vec::new(),
         };
-        let ledgers = self.node.ledgers().iter().filter(|ledger| {
-            let founding = ledger.trust().founding(ledger.track());
-            is_concerned(ledger.track()) && founding.is_some_and(|it| !it.boats.is_everyone())
-        });
-        ledgers
-            .map(|ledger| Runners {
-                track: ledger.track(),
-                newest: ledger.releases()[0].version,
-                boats: self.credentials.roster(ledger).boats.iter().map(|it| it.id.0).collect(),
-            })
-            .collect()
+        let is_concerned = |it: &&Ledger| track.is_none_or(|track| track == it.track()) && is_labelled(it);
+        let is_behind = self.state.branches.awaits_catching_up();
+        let note = |ledger: &Ledger| Runners {
+            track: ledger.track(),
+            newest: ledger.releases()[0].version,
+            boats: self.credentials.roster(ledger).boats.iter().map(|it| it.id.0).collect(),
+            declared: if is_behind { 0 } else { serial.max(ledger.trust().declarations_made()) },
+            withdrawn: BTreeSet::new(),
+        };
+        self.node.ledgers().iter().filter(is_concerned).map(note).collect()
     }
+
+    /// What a restored shore must assume of the time that its log lacks, by the gaps in the signed records. Any version that
+    /// was withdrawn may have been staged, and a declaration that was replaced unseen may have put any boat on the track.
+    pub(crate) fn missed(&self, ledger: &Ledger) -> Option<Runners> {
+        if !self.state.branches.awaits_catching_up() {
+            return None;
+        }
+        let (track, trust) = (ledger.track(), ledger.trust());
+        let (noted, declared) = (self.state.track(track).exposures.declared, trust.declarations_made());
+        let standing = self.node.ledgers().records().filter_map(|it| match &it.content {
+            Content::Declaration(it) => Some(it.declaration.serial).filter(|&serial| serial > noted),
+            _ => None,
+        });
+        let has_gap = is_labelled(ledger)
+            && BTreeSet::from_iter(standing).len() < declared.saturating_sub(noted) as usize;
+        let everyone = || self.credentials.roster.ever_enrolled(trust).map(|it| it.id.0).collect();
+        let withdrawn: BTreeSet<_> = withdrawn_versions(ledger).collect();
+        let newest = withdrawn.iter().copied().fold(ledger.releases()[0].version, Version::max);
+        let boats = if has_gap { everyone() } else { BitSet::default() };
+        (has_gap || !withdrawn.is_empty()).then_some(Runners { track, newest, boats, declared, withdrawn })
+    }
+}
+
+fn is_labelled(ledger: &Ledger) -> bool {
+    ledger.trust().founding(ledger.track()).is_some_and(|it| !it.boats.is_everyone())
+}
+
+/// The recent versions that rotations say they have withdrawn.
+pub(crate) fn withdrawn_versions(ledger: &Ledger) -> impl Iterator<Item = Version> {
+    let tried = if ledger.trust().epoch() > Epoch::FIRST { MOST_TRIED } else { 0 };
+    let numbers = (0..=ledger.releases()[0].version.0.saturating_add(MOST_AHEAD)).rev().take(tried);
+    numbers
+        .map(Version)
+        .filter(|&it| ledger.trust().has_withdrawn(ledger.track(), it) && ledger.release(it).is_none())
 }

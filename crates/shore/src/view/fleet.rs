@@ -131,19 +131,19 @@ pub struct BoatView {
     pub is_off_track: bool,
     /// Whether a stage of the version on trial includes the boat.
     pub staged: bool,
-    /// The boat's latest report since shore started, and how long ago that arrived.
+    /// The boat's latest report since shore started, and how old that is at least.
     pub report: Option<Report>,
     pub heard_s_ago: Option<u64>,
     /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
     pub is_current: bool,
-    /// The state in its latest report that names a model, and how many seconds ago that arrived.
+    /// The state in its latest report that names a model, and how many seconds old that is at least.
     pub last_ran: Option<(State, u64)>,
     /// The rolled-back or withdrawn versions that it could have got, oldest first.
     pub rolled_back_stages: Vec<Version>,
     /// Those of them that its own report shows it to have left.
     #[serde(default)]
     pub has_left: Vec<Version>,
-    /// `heard_s_ago`, or with no report the time since shore started.
+    /// The time since its latest report arrived, or with none since shore started.
     pub quiet_s: u64,
     /// Whether it is staged, and its neighbours say that it has fallen silent.
     #[serde(default)]

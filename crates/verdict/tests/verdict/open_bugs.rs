@@ -45,16 +45,3 @@ fn a_squall_over_pinned_canaries_recalls_no_complete_rollout() {
     voyage.passed.insert(2);
     assert!(!voyage.recalls(2, 400, |boat| if boat.id.0 <= 9 { 0.6 } else { WELL }), "the squall recalls it");
 }
-
-/// 6.55.
-#[test]
-#[should_panic(expected = "it passes with the pins []")]
-fn a_stage_at_the_same_share_still_awaits_its_pinned_boat() {
-    let mut voyage = Voyage::new(12);
-    voyage.boats[0].can_switch = false;
-    for pinned in [&[1][..], &[]] {
-        voyage.stage(2, 5, pinned, Style::ByHand);
-        voyage.sail(400, |_| WELL);
-        assert!(voyage.verdict(2) != Verdict::Promote, "it passes with the pins {pinned:?}");
-    }
-}

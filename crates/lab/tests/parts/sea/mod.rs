@@ -142,7 +142,9 @@ impl Sea {
             version,
             percent,
             watch: Watch::default(),
-            picks: Picks::default(), named: None }));
+            picks: Picks::default(),
+            named: None,
+        }));
     }
 
     pub fn sail<R: Into<Reading>>(&mut self, seconds: u64, health: impl Fn(&Boat) -> R) {

@@ -14,6 +14,11 @@ use super::PastRollback;
 pub(crate) struct Exposures {
     /// Every version that was staged, and then rolled back or withdrawn.
     pub recalled: BTreeSet<Version>,
+    /// Those of them whose number has gone to another release since.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub reused: BTreeSet<Version>,
+    /// The highest serial number of a declaration that `runners` takes into account.
+    pub declared: u32,
     /// Every boat that labels have ever put on the track. Each is in one group, that of the last time that they did.
     runners: Vec<Runners>,
 }
@@ -24,6 +29,11 @@ pub(crate) struct Runners {
     pub track: TrackName,
     pub newest: Version,
     pub boats: BitSet,
+    #[serde(default)]
+    pub declared: u32,
+    /// The versions that were withdrawn while this log was not kept.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub withdrawn: BTreeSet<Version>,
 }
 
 impl Exposures {
@@ -35,8 +45,10 @@ impl Exposures {
         self.recalled.extend(latest.iter().filter(|it| it.reached > 0.0).map(|it| it.entry.version));
     }
 
-    pub(super) fn note_runners(&mut self, latest: &Runners) {
+    pub fn note_runners(&mut self, latest: &Runners) {
         let mut latest = latest.clone();
+        self.declared = self.declared.max(latest.declared);
+        self.recalled.append(&mut latest.withdrawn);
         for group in &mut self.runners {
             if group.newest > latest.newest {
                 latest.boats.subtract(&group.boats);

@@ -14,7 +14,10 @@ mod steering;
 mod tests;
 mod tokens;
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
 use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
@@ -113,7 +116,9 @@ impl State {
             self.tracks.entry(entry.track).or_default();
         }
         for runners in &entry.basis.runners {
-            self.tracks.entry(runners.track).or_default().exposures.note_runners(runners);
+            let track = runners.track;
+            let state = if track.is_default() { &mut *self } else { self.tracks.entry(track).or_default() };
+            state.exposures.note_runners(runners);
         }
         if entry.bears_on(TrackName::DEFAULT) {
             self.apply_to_track(entry);
@@ -157,6 +162,7 @@ impl State {
             }
             // A thief's number can be far ahead, and must not outrank every later order.
             Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
+            Published { .. } => self.exposures.reused.extend(self.exposures.recalled.get(&entry.version)),
             WithoutFallback(boats) => self.without_fallback = boats.clone(),
             &Delivered { delta_bytes, timing } => {
                 self.deliveries.push(PastDelivery { delta_bytes, timing });
@@ -186,7 +192,12 @@ impl State {
                 .filter(|(version, _)| self.rollout().is_none_or(|it| it.version != *version))
                 .filter_map(|(version, it)| Some((version, it.ending?)))
                 .collect(),
-            promoted: self.releases.all().filter(|(_, it)| it.is_promoted).map(|(version, _)| version).collect(),
+            promoted: self
+                .releases
+                .all()
+                .filter(|(_, it)| it.is_promoted)
+                .map(|(version, _)| version)
+                .collect(),
             deliveries: self.deliveries.clone(),
         }
     }

@@ -41,24 +41,29 @@ impl Settings {
     pub(super) fn apply(&mut self, entry: &Entry, rollout: Option<&Rollout>) {
         use AuditAction::*;
         let version = entry.version;
-        let (mut named, was_signed) = (self.of(version, rollout), self.find(version).is_some_and(|it| it.is_signed));
+        let (mut named, was_signed) =
+            (self.of(version, rollout), self.find(version).is_some_and(|it| it.is_signed));
         match (&entry.action, &entry.basis.named) {
             (_, Some(more)) => named.add(more),
             (Began(plan), None) => named.add(&plan.named()),
             // This log lacks the stage's order, as after a restore, so the stage itself has the later word.
             (Staged { by, .. }, None)
-                if was_signed && (*by == Author::Elsewhere || *by == Author::Operator && rollout.is_none()) =>
+                if was_signed
+                    && (*by == Author::Elsewhere || *by == Author::Operator && rollout.is_none()) =>
             {
                 named = Named { course: named.course, ..Named::default() }
             }
             // The stages are used up, and another rollout must go further.
             (Ended(Ending::Complete), None) => named.course.stages = None,
             // After a rotation, the number can go to another release.
-            (Ended(Ending::RolledBack) | RolledBack { .. } | Withdrawn { .. }, None) => named = Named::default(),
+            (Ended(Ending::RolledBack) | RolledBack { .. } | Withdrawn { .. }, None) => {
+                named = Named::default()
+            }
             (Staged { .. }, None) => {}
             _ => return,
         }
-        let is_signed = matches!(entry.action, Staged { .. }) || was_signed && !matches!(entry.action, Began(_));
+        let is_signed =
+            matches!(entry.action, Staged { .. }) || was_signed && !matches!(entry.action, Began(_));
         if named != Named::default() || self.find(version).is_some() {
             self.put(OfVersion { version, named, is_signed, at: entry.position() });
         }

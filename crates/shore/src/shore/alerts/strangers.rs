@@ -1,4 +1,4 @@
-//! Boats that shore hears and its roster lacks. It cannot check their reports, so it knows neither their health nor their model.
+//! Boats that shore hears of and its roster lacks. It cannot check their reports, so it knows neither their health nor their model.
 
 use driftnet_release::{BoatId, Report};
 
@@ -15,7 +15,16 @@ impl Shore {
     }
 
     pub(super) fn unknown_boats(&self) -> Option<Alert> {
-        self.is_stranger(self.stranger?).then_some(Alert::UnknownBoats)
+        // Boats are numbered in the order of their enrolment, so a stage's last is the likeliest.
+        let recalled = self.node.ledgers().iter().flat_map(|ledger| {
+            let releases = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
+            releases.flat_map(|it| ledger.stages(it))
+        });
+        let named = recalled.flat_map(|it| {
+            it.boats.iter().chain(&it.plan.lots.turns).chain(it.audience.as_ref().map(|it| &it.boats))
+        });
+        let mut boats = named.filter_map(|boats| boats.iter().last().map(BoatId)).chain(self.stranger);
+        boats.any(|boat| self.is_stranger(boat)).then_some(Alert::UnknownBoats)
     }
 
     fn is_stranger(&self, boat: BoatId) -> bool {

@@ -156,7 +156,11 @@ impl Shore {
         let held_back = is_complete.then(|| self.view(self.now).held_back(version)).flatten().map(Box::new);
         let mut entry = Entry::new(self.clock.unix_s(self.now), version, action);
         entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
-        entry.basis.keeps_pause |= self.cluster.is_some() && !self.state.track(self.track).steering.keeps_pauses;
+        entry.basis.keeps_pause |=
+            self.cluster.is_some() && !self.state.track(self.track).steering.keeps_pauses;
+        if entry.action == AuditAction::CaughtUp {
+            entry.basis.runners = self.node.ledgers().iter().filter_map(|it| self.missed(it)).collect();
+        }
         Entry { who, held_back, track: self.track, ..entry }
     }
 

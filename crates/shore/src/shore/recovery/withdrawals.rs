@@ -7,11 +7,8 @@ use driftnet_release::{Content, Epoch, Record, Release, Verified, Version};
 
 use crate::{
     log::{AuditAction, Author},
-    shore::Shore,
+    shore::{Shore, reverts::withdrawn_versions},
 };
-
-/// A rotation names what it withdraws only by a hash, so shore tries this many numbers on either side of its newest.
-const MOST_UNSEEN: u32 = 64;
 
 impl Shore {
     /// Call only while nothing is being saved. Returns whether any withdrawal was logged.
@@ -41,14 +38,7 @@ impl Shore {
         let (ledger, entered) =
             (self.node.ledger_of(self.track), &self.state.track(self.track).exposures.recalled);
         let staged = ledger.on_trial().map_or(Version::FACTORY, |(release, _)| release.version);
-        let numbers = (staged.0..=self.newest_version().0.saturating_add(MOST_UNSEEN))
-            .rev()
-            .take(2 * MOST_UNSEEN as usize);
-        numbers.map(Version).filter(move |&it| {
-            !entered.contains(&it)
-                && ledger.release(it).is_none()
-                && ledger.trust().has_withdrawn(ledger.track(), it)
-        })
+        withdrawn_versions(ledger).filter(move |it| *it > staged && !entered.contains(it))
     }
 
     /// Whether this release has only taken the number of the one that the rollout was begun for.

@@ -19,7 +19,7 @@ use super::case;
 use crate::{
     keys::Draft,
     log::AuditAction,
-    orders::{Picks, Refusal, Step, Wishes, check_percent, stageable},
+    orders::{Refusal, Step, Wishes, check_percent, stageable},
     reports::Heard,
     shore::Shore,
     view::Event,
@@ -56,7 +56,7 @@ impl Shore {
         if step.style == Style::ByHand && percent < 100.0 {
             Wishes::check_exclusions(&step.staging.picks, &roster, earlier)?;
         }
-        let wishes = self.wishes(version, &step.staging.picks, &roster)?;
+        let wishes = Wishes::of(&step.staging.picks, &roster, earlier)?;
 
         let fleet = roster.boats.len();
         let (size, percent) = if let Style::Again(widening) = &step.style {
@@ -96,17 +96,12 @@ impl Shore {
         })
     }
 
-    fn wishes(&self, version: Version, picks: &Picks, roster: &Roster) -> Result<Wishes, Refusal> {
-        let ledger = self.node.ledger_of(self.track);
-        let rollout = self.state.track(self.track).steering.rollout_of(version);
-        Wishes::of(&picks.beside(rollout, roster), roster, ledger.stages(stageable(ledger, version)?))
-    }
-
     /// How many boats a version's stage of this share will have, unless none is left for an extra draw before it. The
     /// verdict knows only the `judged` boats, and not those that have gained the labels since the last stage.
     pub(super) fn next_size(&self, version: Version, percent: f64, judged: usize) -> Option<usize> {
-        let (_, roster) = self.audience(version, &Picks::default()).ok()?;
-        let wishes = self.wishes(version, &Picks::default(), &roster).ok()?;
+        let (ledger, picks) = (self.node.ledger_of(self.track), self.settings(version).picks);
+        let (_, roster) = self.audience(version, &picks).ok()?;
+        let wishes = Wishes::of(&picks, &roster, ledger.stages(stageable(ledger, version).ok()?)).ok()?;
         // The verdict sees for itself when all but one of its boats are staged.
         let has_room = wishes.staged() < wishes.most_canaries(&roster) || wishes.staged() + 1 >= judged;
         has_room.then(|| cohort_size(roster.boats.len().min(judged), percent))

@@ -15,7 +15,12 @@ impl Shore {
     }
 
     /// The settings that the version would have after an order, whose own picks are `picks`.
-    pub(crate) fn settings_after(&self, version: Version, order: &Named, picks: &Picks) -> Result<Plan, Refusal> {
+    pub(crate) fn settings_after(
+        &self,
+        version: Version,
+        order: &Named,
+        picks: &Picks,
+    ) -> Result<Plan, Refusal> {
         let fleet = self.credentials.roster(self.node.ledger());
         picks.resolve(&fleet)?;
         let mut freed = order.boats.iter().filter(|(_, pick)| **pick == Pick::ByLot);

@@ -111,7 +111,8 @@ impl Shore {
                 && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
         };
         let stage = self.node.ledger_of(self.track).staged().map(|(_, stage)| stage).find(is_due)?;
-        let (mut settings, roster) = (self.settings(stage.version), self.credentials.roster(self.node.ledger()));
+        let (mut settings, roster) =
+            (self.settings(stage.version), self.credentials.roster(self.node.ledger()));
         for names in [&mut settings.picks.pin, &mut settings.picks.exclude] {
             Picks::keep(names, &among(&roster, stage), |_| false);
         }

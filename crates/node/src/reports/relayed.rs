@@ -1,0 +1,52 @@
+//! When a boat tells shore that it has never run a track.
+//!
+//! A label's declaration replaces the last, so the records cannot say who has run a track. After a rollback, only the
+//! boat's own word clears it. Shore sends no receipt, so the boat repeats itself, ever more seldom.
+
+use driftnet_base::{Time, backoff};
+use driftnet_release::{Epoch, Stage, Stamp};
+
+use super::{
+    rota,
+    timers::{LONGEST_RELAYED_REPEAT, MIN_PERIOD},
+};
+use crate::{ledger::Ledger, link::Link, routing::Router, wire::Priority};
+
+#[derive(Default)]
+pub(super) struct Relayed {
+    /// The list that the boat last looked at, and what then called for its word: shore's boot, the epoch and the rollbacks.
+    seen: Stamp,
+    occasion: Option<(u32, Epoch, usize)>,
+    due_at: Option<Time>,
+    times_told: u32,
+    rests_until: Time,
+}
+
+impl Relayed {
+    /// The list to name, if the boat is to speak now. Shore can tell only by a new list that the word follows a rollback.
+    pub fn take_turn(&mut self, link: &Link, ledger: &Ledger, router: &Router) -> Option<Stamp> {
+        let stamp = router.flood.list()?.stamp;
+        if std::mem::replace(&mut self.seen, stamp) != stamp {
+            let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
+            let rollbacks = rolled_back.filter(|it| ledger.stages(it).iter().any(Stage::is_for_all)).count();
+            let epoch = ledger.trust().epoch();
+            let occasion =
+                (rollbacks > 0 || epoch > Epoch::FIRST).then_some((stamp.shore_boot, epoch, rollbacks));
+            if std::mem::replace(&mut self.occasion, occasion) != occasion {
+                (self.times_told, self.rests_until, self.due_at) = (0, link.now, None);
+            }
+            let turn = rota::turn_for_news(link, router).max(self.rests_until);
+            self.due_at = occasion.map(|_| self.due_at.unwrap_or(turn));
+        }
+        if link.now < self.due_at? {
+            return None;
+        }
+        if !router.relay.has_way(link, Priority::Whenever) {
+            self.due_at = Some(rota::turn_to_retry(link, router));
+            return None;
+        }
+        self.rests_until = link.now + backoff(MIN_PERIOD, 2 * self.times_told, LONGEST_RELAYED_REPEAT);
+        (self.times_told, self.due_at) = (self.times_told + 1, None);
+        Some(stamp)
+    }
+}
