@@ -33,7 +33,7 @@ use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::O
 pub struct Publish {
     /// The model: a file or a folder
     model: PathBuf,
-    /// Higher than every version so far [default: the next unused one, unless the newest is this very model]
+    /// Higher than every version so far, or the one that this very model has already [default: the next unused one, unless the newest is this very model]
     #[arg(long)]
     version: Option<u32>,
     /// A short name, such as that of the training run. It is signed, and shown with the version

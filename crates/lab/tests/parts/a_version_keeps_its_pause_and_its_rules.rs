@@ -8,6 +8,7 @@ use driftnet_release::{
     verdict::{Better, Metric},
 };
 use driftnet_shore::*;
+use rand::RngExt;
 
 use crate::sea::{
     fleet::{noise, one_file},
@@ -82,29 +83,29 @@ fn naming(named: Named) -> Plan {
 /// Names each setting now and then, and notes in `wanted` what must follow from that.
 fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: bool) -> Named {
     let mut named = Named::default();
-    let mut names_it = || dice.u32(..4) == 0;
+    let mut names_it = || dice.random_range(0..4) == 0;
     let [soak, drop, metric, step_back, boat, stages, gate, share, time] =
         std::array::from_fn(|_| names_it());
     if soak {
-        wanted.watch.soak_s = *named.soak_s.insert(dice.u32(40..90));
+        wanted.watch.soak_s = *named.soak_s.insert(dice.random_range(40_u32..90));
     }
     if drop {
-        named.drop = Some(Score::new(f64::from(dice.u32(10..50)) / 100.0));
+        named.drop = Some(Score::new(f64::from(dice.random_range(10_u32..50)) / 100.0));
         wanted.watch.drop = named.drop;
     }
     if metric {
-        let name = format!("metric{}", dice.u32(..2));
-        let metric = Metric { name: name.clone(), better: Better::Lower, drop: dice.u32(1..9).into() };
-        let metric = dice.bool().then_some(metric);
+        let name = format!("metric{}", dice.random_range(0..2));
+        let metric = Metric { name: name.clone(), better: Better::Lower, drop: dice.random_range(1_u32..9).into() };
+        let metric = dice.random_bool(0.5).then_some(metric);
         wanted.watch.metrics.retain(|it| it.name != name);
         wanted.watch.metrics.extend(metric.clone());
         named.metrics.push((name, metric));
     }
     if step_back {
-        wanted.watch.step_back = *named.step_back.insert(dice.bool());
+        wanted.watch.step_back = *named.step_back.insert(dice.random_bool(0.5));
     }
     for name in names(&unstaged[..unstaged.len().min(3)]).into_iter().filter(|_| boat) {
-        let pick = [Pick::Pinned, Pick::Excluded, Pick::ByLot][dice.usize(..3)];
+        let pick = [Pick::Pinned, Pick::Excluded, Pick::ByLot][dice.random_range(0..3)];
         for (list, its) in
             [(&mut wanted.picks.pin, Pick::Pinned), (&mut wanted.picks.exclude, Pick::Excluded)]
         {
@@ -115,16 +116,16 @@ fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: b
     }
     let held = wanted.hold_back.as_mut().unwrap();
     if is_rollout && stages {
-        wanted.stages = named.course.stages.insert(vec![10.0, 30.0, dice.u32(50..90).into(), 100.0]).clone();
+        wanted.stages = named.course.stages.insert(vec![10.0, 30.0, dice.random_range(50_u32..90).into(), 100.0]).clone();
     }
     if is_rollout && gate {
-        wanted.gate = *named.course.gate.insert(dice.bool());
+        wanted.gate = *named.course.gate.insert(dice.random_bool(0.5));
     }
     if is_rollout && share {
-        named.course.held_share = Some(HeldShare::Percent(*held.percent.insert(dice.u32(3..9).into())));
+        named.course.held_share = Some(HeldShare::Percent(*held.percent.insert(dice.random_range(3_u32..9).into())));
     }
     if is_rollout && time {
-        held.for_s = *named.course.held_for_s.insert(dice.u32(60..300));
+        held.for_s = *named.course.held_for_s.insert(dice.random_range(60_u32..300));
     }
     named
 }
@@ -145,7 +146,7 @@ fn whatever_orders_and_restarts_come_each_stage_has_what_was_last_named() {
             let unstaged =
                 Vec::from_iter((1..=BOATS).filter(|&it| !ledger.allows(&RELEASE.release, BoatId(it))));
             let (was_under_way, percent) = (sea.shore.view().rollout.is_some(), sea.percent());
-            let signer = match dice.u32(..10) {
+            let signer = match dice.random_range(0..10) {
                 0..3 => {
                     sea.order(Order::Begin(NEW, naming(any_names(&mut dice, &mut wanted, &unstaged, true))));
                     "rollout"

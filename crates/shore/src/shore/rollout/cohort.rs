@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use driftnet_base::{Rng, UNREACHABLE};
 use driftnet_release::{
-    Audience, BoatId, Hash, Record, Roster, Stage, Verified, Version,
+    Audience, BoatId, Hash, Record, Stage, Verified, Version,
     verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoats, cohort_size, draw},
 };
 
