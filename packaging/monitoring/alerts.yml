@@ -26,7 +26,7 @@ groups:
         annotations:
           summary: A second shore is running. Stop one, and rotate the rollout key if the other is not yours.
       - alert: DriftnetShoreCannotGoOn
-        expr: driftnet_alerts{reason=~"no_rollout_key|signer_fails|cannot_recall|cannot_save|stuck"} > 0
+        expr: driftnet_alerts{reason=~"no_rollout_key|signer_fails|cannot_recall|cannot_save|stuck|hears_no_boat"} > 0
         labels: { severity: page }
         annotations:
           summary: "Shore cannot go on: `{{ $labels.reason }}`. `driftnet status` says what to do."
@@ -58,8 +58,8 @@ groups:
         annotations:
           summary: A boat found no fallback after a rollback, and runs no model. `driftnet status --boats` names it.
       - alert: DriftnetBoatHasNoModel
+        # Shore has waited five minutes already.
         expr: driftnet_fleet_unconfirmed > 0
-        for: 10m
         labels: { severity: page }
         annotations:
           summary: A boat's detector confirms no model. `driftnet status --boats` names it.

@@ -244,7 +244,7 @@ def commands_answer_in_time_and_in_form(r: Record) -> Cases:
         if c.rc >= 0:
             formed = (
                 isinstance(c.out, dict)
-                if c.rc in (0, 3, 4, 5)
+                if c.rc in (0, 3, 4, 5, 9)
                 else (c.rc in (1, UNSYNCED, UNANSWERED) or may_end_half_way(r, c)) and c.err.strip()
             )
             yield bool(formed), f"{r.said(c)} exited {c.rc} with {str(c.out)[:80]!r} and {c.err[-200:]!r}"
@@ -264,10 +264,12 @@ def waiting_ends_with_the_true_exit_code(r: Record) -> Cases:
         begun = [d for d in r.orders("begin", version=c.version) if d.rc == 0 and d.end < c.t] or [
             a for a in r.audit if a.who == c.who
         ]
+        complete = [
+            a for a in r.audited("ended", c.version) if a.detail == "complete" and a.t < c.end + SLACK
+        ]
         true = {
-            0: any(a.detail == "complete" and a.t < c.end + SLACK for a in r.audited("ended", c.version))
-            and not seen
-            and c.version not in r.sick,
+            0: any(not a.who for a in complete) and not seen and c.version not in r.sick,
+            9: any(a.who for a in complete) and not seen,
             3: r.forbidden[c.version] < c.end,
             4: c.end - c.t > int(r.option(c, "--timeout")[:-1]) - SLACK,
             5: newer,

@@ -1,11 +1,11 @@
 //! A rollout that runs itself, and the operator's hand on it.
 
-use std::{process::ExitCode, time::Duration};
+use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Version, verdict::cohort_size};
-use driftnet_shore::{Course, FleetView, HeldShare, Order, Plan};
+use driftnet_shore::{AuditAction, Course, FleetView, HeldShare, Order, Plan};
 use humantime::format_duration;
 use serde::Deserialize;
 use serde_json::json;
@@ -168,6 +168,7 @@ impl Rollout {
         };
         let before = if plan.picks.labels.is_everyone() { None } else { shore.status()?.fleet };
         let (fleet, synced) = shore.put_in_force(Order::Begin(version, plan.clone()))?;
+        let excluded = plan.picks.exclude.clone();
         let plan = fleet.rollout_of(version).map_or(plan, |rollout| rollout.plan.clone());
         if let Some(ended) = before.and_then(|fleet| fleet.rollout).filter(|it| it.version != version) {
             warn(format_args!(
@@ -191,7 +192,7 @@ impl Rollout {
         let state = if is_paused { "has this plan, and is still paused" } else { "has begun" };
         let text = format!(
             "The rollout of version {version} {state}.{} `driftnet status --watch{}` shows how it goes.",
-            about_the_last_stage(&fleet, version, &plan),
+            about_the_last_stage(&fleet, version, &plan, &excluded),
             fleet.track.flag()
         );
         Ok((fleet, synced, text))
@@ -199,11 +200,17 @@ impl Rollout {
 }
 
 /// Whom the stage of 100% will take in against an exclusion, and whom it will leave out.
-fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> String {
+fn about_the_last_stage(
+    fleet: &FleetView,
+    version: Version,
+    plan: &Plan,
+    just_excluded: &[String],
+) -> String {
     if plan.stages.last() != Some(&100.0) {
         return String::new();
     }
-    let (mut text, excluded) = (String::new(), &plan.picks.exclude);
+    let excluded = BTreeSet::from_iter(plan.picks.exclude.iter().chain(just_excluded));
+    let mut text = String::new();
     if !excluded.is_empty() {
         text += &format!(" The stage of 100% will take in the boats that are excluded: {}.", list(excluded));
     }
@@ -219,7 +226,11 @@ fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> Str
 
 /// A plan with no canaries, or one that leaves boats out, may be meant. The operator should still know.
 fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
-    let had_canaries = fleet.trial_of(version).is_some();
+    // Shore may have signed the plan's first stage before it answered.
+    let is_of_canaries =
+        |it: &AuditAction| matches!(it, AuditAction::Staged { percent, .. } if *percent < 100.0);
+    let had_canaries = fleet.trial_of(version).is_some_and(|trial| trial.percent < 100.0)
+        || fleet.audit.iter().any(|it| it.version == version && is_of_canaries(&it.action));
     if stages[0] == 100.0 && !had_canaries {
         warn(
             "Warning: a first stage of 100% has no canaries. A bad version would reach the whole fleet before it \

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
-use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView, Patience, Unproven};
+use driftnet_shore::{Alert, AuditAction, Ending, FleetView, Patience, Unproven};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -67,7 +67,7 @@ pub fn wait(
     timeout: Option<Duration>,
     format: Format,
 ) -> Result<ExitCode> {
-    let mut began = ordered.and_then(|fleet| beginning(fleet, version));
+    let mut plan = ordered.map(|fleet| plan_number(fleet, version));
     let (start, mut progress) = (Instant::now(), Progress::new());
     let mut behind = Behind::default();
     let (outcome, text) = loop {
@@ -82,10 +82,10 @@ pub fn wait(
                 if matches!(doubt_of(fleet), Some(Unproven::Restored | Unproven::FewBoats { .. })) {
                     progress.live.suspend(|| behind.still(fleet))?;
                 }
-                began = began.or_else(|| beginning(fleet, version));
+                plan = plan.or(doubt_of(fleet).is_none().then(|| plan_number(fleet, version)));
                 match known_ending(&station, fleet, version)? {
                     Some(end @ (Outcome::Recalled, _)) => break end,
-                    _ if began.as_ref().is_some_and(|began| has_another_plan(fleet, began)) => {
+                    _ if plan.is_some_and(|plan| plan < plan_number(fleet, version)) => {
                         break (
                             Outcome::Replaced,
                             format!(
@@ -115,22 +115,9 @@ pub fn wait(
     Ok(ExitCode::from(outcome as u8))
 }
 
-/// The entry that began the version's rollout, if that is under way.
-fn beginning(fleet: &FleetView, version: Version) -> Option<Entry> {
-    fleet.rollout_of(version)?;
-    fleet
-        .audit
-        .iter()
-        .rfind(|it| it.version == version && matches!(it.action, AuditAction::Began(_)))
-        .cloned()
-}
-
-/// Whether the rollout that `began` was begun again with another plan before it ended. The same plan is the same rollout.
-fn has_another_plan(fleet: &FleetView, began: &Entry) -> bool {
-    let since =
-        fleet.audit.iter().skip_while(|entry| *entry != began).filter(|entry| entry.version == began.version);
-    let mut actions = since.map(|entry| &entry.action).take_while(|it| !matches!(it, AuditAction::Ended(_)));
-    actions.any(|action| matches!(action, AuditAction::Began(_)) && *action != began.action)
+/// Rises whenever the version's rollout is begun again with another plan before it has ended.
+fn plan_number(fleet: &FleetView, version: Version) -> u32 {
+    fleet.history.replaced.get(&version).copied().unwrap_or(0)
 }
 
 fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Result<Option<(Outcome, String)>> {

@@ -207,3 +207,36 @@ fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
     assert!(code == 9 && result["outcome"] == "promoted", "{result}");
     assert_eq!(harbour.status("shore")["fleet"]["history"]["promoted"][0], 2);
 }
+
+#[test]
+fn a_wait_sees_that_its_plan_is_replaced_after_its_beginning_was_archived() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| rollout(&harbour, "2 --stages 50,100 --gate --wait --timeout 30m").0);
+        harbour.wait_until("it has begun", || !harbour.status("shore")["fleet"]["rollout"].is_null());
+        for _ in 0..1020 {
+            harbour.at_shore("hold 0s auk --timeout 0s");
+        }
+        harbour.wait_until("that is archived", || {
+            !harbour.at_shore("status --audit --json").contains("\"began\"")
+        });
+        harbour.at_shore("rollout 2 --stages 50");
+        harbour.wait_until("the wait ends", || waiting.is_finished());
+        assert_eq!(waiting.join().unwrap(), 5);
+    });
+}
+
+#[test]
+fn a_rollout_with_no_canaries_is_questioned_even_if_shore_signs_it_at_once() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    let warnings =
+        |version| harbour.warnings(&format!("rollout {version} --stages 100 --config shore/driftnet.toml"));
+    harbour.publish(3);
+    // The second order finds the stage signed, however the first was timed.
+    (0..2).for_each(|_| assert!(warnings(3).contains("no canaries")));
+    harbour.publish(4);
+    harbour.at_shore("stage 4 --percent 50");
+    assert!(!warnings(4).contains("no canaries"));
+}

@@ -392,3 +392,18 @@ fn a_stage_that_names_a_boat_which_the_roster_lacks_bars_the_all_clear() {
 fn so_does_a_stage_for_everyone() {
     assert!(!status_without_a_later_boat("stage 2 --percent 100").contains("Each boat"), "a false all-clear");
 }
+
+#[test]
+fn a_stage_that_a_rotation_voided_counts_though_another_of_its_share_was_signed() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 50 --exclude auk");
+    harbour.wait_running("brant", 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.ok("rotate --fleet fleet --records records release");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.at_shore("stage 2 --percent 50 --pin auk");
+    harbour.at_shore("rollback 2");
+    wait_listed(&harbour, &[2]);
+}

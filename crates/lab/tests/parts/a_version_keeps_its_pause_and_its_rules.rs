@@ -95,7 +95,8 @@ fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: b
     }
     if metric {
         let name = format!("metric{}", dice.random_range(0..2));
-        let metric = Metric { name: name.clone(), better: Better::Lower, drop: dice.random_range(1_u32..9).into() };
+        let metric =
+            Metric { name: name.clone(), better: Better::Lower, drop: dice.random_range(1_u32..9).into() };
         let metric = dice.random_bool(0.5).then_some(metric);
         wanted.watch.metrics.retain(|it| it.name != name);
         wanted.watch.metrics.extend(metric.clone());
@@ -116,13 +117,15 @@ fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: b
     }
     let held = wanted.hold_back.as_mut().unwrap();
     if is_rollout && stages {
-        wanted.stages = named.course.stages.insert(vec![10.0, 30.0, dice.random_range(50_u32..90).into(), 100.0]).clone();
+        wanted.stages =
+            named.course.stages.insert(vec![10.0, 30.0, dice.random_range(50_u32..90).into(), 100.0]).clone();
     }
     if is_rollout && gate {
         wanted.gate = *named.course.gate.insert(dice.random_bool(0.5));
     }
     if is_rollout && share {
-        named.course.held_share = Some(HeldShare::Percent(*held.percent.insert(dice.random_range(3_u32..9).into())));
+        named.course.held_share =
+            Some(HeldShare::Percent(*held.percent.insert(dice.random_range(3_u32..9).into())));
     }
     if is_rollout && time {
         held.for_s = *named.course.held_for_s.insert(dice.random_range(60_u32..300));

@@ -1,7 +1,7 @@
 //! Decides which boats may still run a forbidden version, which is one that is rolled back or withdrawn.
 //!
 //! A boat that could have got such a version counts until its own signed report clears it. No wall clock takes part, and a
-//! restart of shore forgets only the good news.
+//! restart of shore forgets only the good news. Once a rotation or a restore may have hidden a stage, every boat could have.
 
 use std::{
     cmp::Ordering,
@@ -22,16 +22,23 @@ use crate::{
 const MOST_AHEAD: u32 = 64;
 const MOST_TRIED: usize = 1024;
 
+/// The forbidden versions of one track.
 pub(crate) struct Forbidden<'a> {
-    /// Each forbidden version of one track, with its stages. `None` means that some are lost, so any boat may have been in them.
-    versions: BTreeMap<Version, (Fate, Option<Vec<&'a Stage>>)>,
+    versions: BTreeMap<Version, Recalled<'a>>,
     exposures: Exposures,
+}
+
+struct Recalled<'a> {
+    fate: Fate,
+    stages: Vec<&'a Stage>,
+    /// Whether it can have had no other stages.
+    are_all: bool,
 }
 
 impl Forbidden<'_> {
     /// Whether a boat that names this version has yet to hear that it must not run it.
     fn bars(&self, version: &Version) -> bool {
-        self.versions.get(version).is_some_and(|(fate, _)| *fate != Fate::Succeeded)
+        self.versions.get(version).is_some_and(|it| it.fate != Fate::Succeeded)
     }
 }
 
@@ -54,32 +61,32 @@ impl Shore {
         let (ledger, state) = (self.node.ledger_of(self.track), self.state.track(self.track));
         let mut exposures = state.exposures.clone();
         self.missed(ledger).iter().for_each(|missed| exposures.note_runners(missed));
-        let mut known = BTreeMap::new();
+        let mut versions = BTreeMap::new();
         for release in ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it)) {
-            let (_, stages) =
-                known.entry(release.version).or_insert((Fate::RolledBack(release.epoch), Vec::new()));
-            stages.extend(ledger.stages(release));
+            let (version, stages) = (release.version, ledger.stages(release));
+            let new = Recalled { fate: Fate::RolledBack(release.epoch), stages: Vec::new(), are_all: true };
+            let recalled = versions.entry(version).or_insert(new);
+            recalled.stages.extend(stages);
+            let are_lost = ledger.staged_percent(release)
+                < state.releases.of(version).map_or(0.0, |it| it.reached)
+                || stages.is_empty() && exposures.recalled.contains(&version);
+            let is_rotated = release.epoch < ledger.trust().epoch() || exposures.reused.contains(&version);
+            recalled.are_all &= !are_lost && !is_rotated && Some(version) > exposures.restored_at;
         }
-        let unless_lost = |(version, (fate, stages)): (_, (_, Vec<_>))| {
-            let reached = state.releases.of(version).map_or(0.0, |facts| facts.reached);
-            let are_whole = match stages.iter().map(|stage: &&Stage| stage.percent).reduce(f64::max) {
-                Some(widest) => widest >= reached && !exposures.reused.contains(&version),
-                None => !exposures.recalled.contains(&version),
-            };
-            (version, (fate, are_whole.then_some(stages)))
-        };
-        let fate = |version| if ledger.release(version).is_some() { Fate::Succeeded } else { Fate::Dropped };
-        let gone = exposures.recalled.iter().map(|&it| (it, (fate(it), None)));
-        Forbidden { versions: gone.chain(known.into_iter().map(unless_lost)).collect(), exposures }
+        for version in exposures.recalled.iter().copied().chain(withdrawn_versions(ledger)) {
+            let fate = if ledger.release(version).is_some() { Fate::Succeeded } else { Fate::Dropped };
+            versions.entry(version).or_insert(Recalled { fate, stages: Vec::new(), are_all: false });
+        }
+        Forbidden { versions, exposures }
     }
 
     pub(crate) fn reverts_of(&self, boat: BoatId, forbidden: &Forbidden) -> Reverts {
         let (is_on_track, word) =
             (self.node.ledger().trust().is_run_by(self.track, boat), self.reports.last_ran(boat));
-        let is_exposed = |(&version, (_, stages)): (&Version, &(Fate, Option<Vec<&Stage>>))| {
+        let is_exposed = |(&version, Recalled { stages, are_all, .. }): (&Version, &Recalled)| {
             let ran_the_track = is_on_track || forbidden.exposures.could_get(boat, version);
             let is_for_it = |it: &&Stage| it.includes(boat) && (ran_the_track || !it.is_for_all());
-            let could_get = stages.as_ref().map_or(ran_the_track, |stages| stages.iter().any(is_for_it));
+            let could_get = ran_the_track && !are_all || stages.iter().any(is_for_it);
             (could_get || word.is_some_and(|it| it.state.running == Some(version))).then_some(version)
         };
         let exposed_to: Vec<_> = forbidden.versions.iter().filter_map(is_exposed).collect();
@@ -124,7 +131,7 @@ impl Shore {
         };
         let boats = self.credentials.roster.ever_enrolled(trust).map(|it| it.id);
         let boats = boats.filter(must_be_asked).filter(|&it| !trust.is_revoked(it)).collect();
-        let fates = forbidden.versions.iter().map(|(&version, &(fate, _))| (version, fate)).collect();
+        let fates = forbidden.versions.iter().map(|(&version, it)| (version, it.fate)).collect();
         self.reports.note_forbidden(self.now, fates, boats);
     }
 
@@ -142,13 +149,13 @@ impl Shore {
             newest: ledger.releases()[0].version,
             boats: self.credentials.roster(ledger).boats.iter().map(|it| it.id.0).collect(),
             declared: if is_behind { 0 } else { serial.max(ledger.trust().declarations_made()) },
-            withdrawn: BTreeSet::new(),
+            is_of_a_restore: false,
         };
         self.node.ledgers().iter().filter(is_concerned).map(note).collect()
     }
 
-    /// What a restored shore must assume of the time that its log lacks, by the gaps in the signed records. Any version that
-    /// was withdrawn may have been staged, and a declaration that was replaced unseen may have put any boat on the track.
+    /// What a restored shore must assume of the time that its log lacks. A declaration that was replaced unseen may have put
+    /// any boat on the track.
     pub(crate) fn missed(&self, ledger: &Ledger) -> Option<Runners> {
         if !self.state.branches.awaits_catching_up() {
             return None;
@@ -162,10 +169,9 @@ impl Shore {
         let has_gap = is_labelled(ledger)
             && BTreeSet::from_iter(standing).len() < declared.saturating_sub(noted) as usize;
         let everyone = || self.credentials.roster.ever_enrolled(trust).map(|it| it.id.0).collect();
-        let withdrawn: BTreeSet<_> = withdrawn_versions(ledger).collect();
-        let newest = withdrawn.iter().copied().fold(ledger.releases()[0].version, Version::max);
+        let newest = withdrawn_versions(ledger).fold(ledger.releases()[0].version, Version::max);
         let boats = if has_gap { everyone() } else { BitSet::default() };
-        (has_gap || !withdrawn.is_empty()).then_some(Runners { track, newest, boats, declared, withdrawn })
+        Some(Runners { track, newest, boats, declared, is_of_a_restore: true })
     }
 }
 

@@ -17,6 +17,9 @@ pub(crate) struct Exposures {
     /// Those of them whose number has gone to another release since.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub reused: BTreeSet<Version>,
+    /// The newest version at the last restore. It and the older ones may have stages that only absent boats have heard.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_at: Option<Version>,
     /// The highest serial number of a declaration that `runners` takes into account.
     pub declared: u32,
     /// Every boat that labels have ever put on the track. Each is in one group, that of the last time that they did.
@@ -31,9 +34,9 @@ pub(crate) struct Runners {
     pub boats: BitSet,
     #[serde(default)]
     pub declared: u32,
-    /// The versions that were withdrawn while this log was not kept.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub withdrawn: BTreeSet<Version>,
+    /// Whether the note ends the catching up after a restore.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_a_restore: bool,
 }
 
 impl Exposures {
@@ -48,7 +51,7 @@ impl Exposures {
     pub fn note_runners(&mut self, latest: &Runners) {
         let mut latest = latest.clone();
         self.declared = self.declared.max(latest.declared);
-        self.recalled.append(&mut latest.withdrawn);
+        self.restored_at = self.restored_at.max(latest.is_of_a_restore.then_some(latest.newest));
         for group in &mut self.runners {
             if group.newest > latest.newest {
                 latest.boats.subtract(&group.boats);

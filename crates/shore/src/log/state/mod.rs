@@ -77,6 +77,9 @@ pub struct History {
     /// The versions among those whose rollouts the operator completed, though the last stage was stuck.
     #[serde(default)]
     pub promoted: BTreeSet<Version>,
+    /// How often each version's unfinished rollout has given way to one with another plan.
+    #[serde(default)]
+    pub replaced: BTreeMap<Version, u32>,
     pub deliveries: Vec<PastDelivery>,
 }
 
@@ -148,6 +151,11 @@ impl State {
 
     fn apply_to_track(&mut self, entry: &Entry) {
         use AuditAction::*;
+        if let Began(plan) = &entry.action
+            && self.steering.rollout_of(entry.version).is_none_or(|it| it.plan != *plan)
+        {
+            self.releases.note_new_plan(entry.version);
+        }
         self.steering.apply(entry);
         self.releases.apply(entry);
         self.exposures.note_rollbacks(&self.releases.rollbacks);
@@ -198,6 +206,7 @@ impl State {
                 .filter(|(_, it)| it.is_promoted)
                 .map(|(version, _)| version)
                 .collect(),
+            replaced: self.releases.all().filter_map(|(version, it)| Some((version, it.replaced?))).collect(),
             deliveries: self.deliveries.clone(),
         }
     }

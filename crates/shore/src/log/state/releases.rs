@@ -52,6 +52,9 @@ pub(crate) struct Facts {
     /// Whether the operator brought that about.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_promoted: bool,
+    /// How often its unfinished rollout has given way to one with another plan.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<u32>,
     pub is_delivered: bool,
     pub is_rolled_back: bool,
     /// Set after a recall, while the operator has neither ordered its rollback nor moved on to a newer version.
@@ -116,6 +119,16 @@ impl Releases {
                     Facts { is_rolled_back: true, recall: Recall::by(Author::Shore), ..Facts::default() };
             }
             _ => {}
+        }
+    }
+
+    /// Call before the entry that begins a rollout of the version, unless one with the same plan is under way.
+    pub(super) fn note_new_plan(&mut self, version: Version) {
+        let unfinished = |(other, facts): &&mut (Version, Facts)| {
+            *other == version && facts.ending == Some(Ending::Superseded)
+        };
+        if let Some((_, facts)) = self.recent.iter_mut().find(unfinished) {
+            *facts.replaced.get_or_insert(0) += 1;
         }
     }
 

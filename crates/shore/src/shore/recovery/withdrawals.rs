@@ -6,7 +6,7 @@ use driftnet_node::Ledger;
 use driftnet_release::{Content, Epoch, Record, Release, Verified, Version};
 
 use crate::{
-    log::{AuditAction, Author},
+    log::AuditAction,
     shore::{Shore, reverts::withdrawn_versions},
 };
 
@@ -25,7 +25,7 @@ impl Shore {
             (facts.exposure?.next_amendment? <= rotation && !is_kept(version)).then_some(version)
         });
         let (mut withdrawn, by) = (BTreeSet::from_iter(withdrawn), releases.author_of_amendment(rotation));
-        if by == Author::Elsewhere && self.state.branches.awaits_catching_up() {
+        if self.state.branches.awaits_catching_up() {
             withdrawn.extend(self.withdrawn_unseen());
         }
         withdrawn.iter().for_each(|&version| self.audit(version, AuditAction::Withdrawn { by }, None));
