@@ -96,7 +96,8 @@ enum Action {
 #[derive(Args, Deserialize, ToSchema)]
 struct HoldBackArgs {
     /// The share that stays on the old version after the stage of 100%, so that a late fall can be told from weather.
-    /// 0 holds none back [default: the version's own, or else 2%, from 6 to 32 boats, in fleets of 60 or more]
+    /// 0 holds none back [default: the version's own, or else 2%, from 6 to 32 boats; a tenth under 60 boats;
+    /// none under 20]
     #[arg(long, value_name = "SHARE")]
     #[schema(value_type = Option<f64>)]
     hold_back: Option<Share>,

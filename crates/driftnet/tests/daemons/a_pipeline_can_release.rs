@@ -196,13 +196,15 @@ fn an_order_changes_only_the_settings_that_it_names() {
 
 #[test]
 fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
-    let harbour = Harbour::running(&["auk"]);
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nhealth = 'cat fog || echo 0.95'\nhealth_every = '1s'");
+    harbour.start_all();
     harbour.publish(2);
-    harbour.at_shore("rollout 2 --stages 100 --soak 2s");
-    harbour.wait_running("auk", 2);
-    assert_eq!(rollout(&harbour, "2 wait --timeout 3m").0, 4);
+    assert_eq!(rollout(&harbour, "2 --stages 100 --soak 20s --wait --timeout 4m").0, 0);
+    std::fs::write(harbour.path("auk/fog"), "0.2").unwrap();
     harbour
         .wait_until("it is stuck", || harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] == true);
+    harbour.at_shore("rollout 2 --stages 100");
     let (code, result) = rollout(&harbour, "2 promote --wait");
     assert!(code == 9 && result["outcome"] == "promoted", "{result}");
     assert_eq!(harbour.status("shore")["fleet"]["history"]["promoted"][0], 2);
