@@ -6,8 +6,10 @@
 
 **Cause.** Shore entered a withdrawal only for a version that its log knew to be staged, and a rotation drops the stages.
 
-**Fix.** While it catches up, shore takes each withdrawn version above the one on trial to have been staged for any boat. A rotation names versions by a hash, so shore tries 64 numbers on either side of its newest. It misses a version that the fleet has moved past, and any that 0.2.0 withdrew.
+**Fix.** Every boat answers for each version that a rotation marks as withdrawn ([entry 345](../345-who-answers-for-a-rollback.md)). The marks are hashes, so shore tries 1,024 numbers, down from 64 above its newest. While it catches up, it also enters those above the version on trial in its log.
 
-**Tests.** `a_restored_shore_lists_a_boat_on_a_version_that_was_withdrawn_since_the_backup`.
+**Tests.** `a_restored_shore_lists_a_boat_on_a_version_that_was_withdrawn_since_the_backup` and `a_restored_shore_lists_a_boat_on_a_withdrawn_version_that_the_fleet_has_moved_past`.
 
 **Cost.** A version that was never staged can raise `recalled`, and list every boat until it reports.
+
+**What is left.** A rotation that 0.2.0 signed has no marks, and drops every record of the version. A shore from an earlier backup then has just what it would have if the version had never been published.

@@ -8,8 +8,8 @@
 **Cause.** The fix of 12.6 added a kind of doubt, and a wait gave up after 30 seconds of any doubt, whatever its
 timeout.
 
-**Fix.** While shore awaits the other shores, a wait that has a timeout lasts until then. One with none still gives up,
-since a shore may be lost for good.
+**Fix.** A wait gives up only at a restored shore, since a restore pauses the rollout. After any other doubt the rollout
+goes on by itself, so the wait lasts, with or without a timeout, and says why its view may be old.
 
 **Tried.** The first fix waited out every kind of doubt. An older test rightly failed, since a wait at a restored shore
 must say within 30 seconds that it has met no boat.

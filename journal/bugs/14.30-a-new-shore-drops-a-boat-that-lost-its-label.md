@@ -9,9 +9,7 @@ Release 0.2.0 does the same.
 **Cause.** [Fix 14.2](14.2-a-boat-that-lost-its-label-is-dropped.md) notes who has run a track only in shore's log.
 `reverts_of` (`shore`, `shore/reverts.rs`) takes the lack of such a note to mean that the boat was never on the track.
 
-**State.** Open, with no attempt yet. If the log does not reach back to a version's stages, shore could count every boat
-that they include until that boat speaks. Boats that never had the label do not report on the track, so they would need
-another way to be cleared.
+**Fix.** A restored shore sees by the serial numbers that a declaration was replaced, and then has every boat answer. A boat
+that never ran the track says so ([entry 345](../345-who-answers-for-a-rollback.md), which has the cost).
 
-**Test.** `a_new_shore_drops_a_boat_that_lost_its_label`, in `verify/open-bugs/test_restored_shore.py`, is expected to
-fail.
+**Test.** `a_new_shore_lists_a_boat_that_lost_its_label_and_clears_one_that_never_had_it`.

@@ -15,3 +15,9 @@ options and what is left.
 `even_if_the_release_came_after_the_export`.
 
 **Cost.** Up to 64 bytes of a rotation for each withdrawn release. `--version` with a withdrawn number is refused.
+
+**A number that is used again all the same,** as after a rotation by 0.2.0, took the first release off shore's list of
+forbidden versions. It now stays there, and a boat is cleared only by a report from after the withdrawal. A rollback of the
+second release needs new reports from all. The test is
+`a_boat_on_a_withdrawn_version_stays_listed_whatever_becomes_of_the_next_with_its_number`. A report names only the number, so
+a boat that hears a later list before it hears the rotation is cleared that much too soon.

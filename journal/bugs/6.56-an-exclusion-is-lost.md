@@ -8,6 +8,6 @@ stage included excluded boats.
 **Cause.** The later order does not take over an exclusion that no stage has yet been signed with (`driftnet`,
 `commands/rules.rs`).
 
-**Fix.** None has been tried.
+**Fix.** Shore keeps what each order names ([entry 344](../344-one-home-for-a-versions-settings.md)).
 
-**Test.** The repository has none yet.
+**Test.** `an_order_changes_only_the_settings_that_it_names`, in `daemons`.

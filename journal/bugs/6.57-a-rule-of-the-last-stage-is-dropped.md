@@ -8,6 +8,7 @@ version healthy at ten times the latency.
 **Cause.** No stage was signed with the rule, and `in_force` (`driftnet`, `commands/rules.rs`) drops it once the rollout
 is complete.
 
-**Fix.** None has been tried.
+**Fix.** The settings belong to the version, and outlast its rollout ([entry 344](../344-one-home-for-a-versions-settings.md)). The rule applies from the
+next stage, such as the holdback's end, and the command's warning now names the order that signs one at once.
 
-**Test.** The repository has none yet.
+**Test.** `the_end_of_a_holdback_has_a_rule_that_was_named_in_the_last_stage`, in `parts`.
