@@ -290,7 +290,7 @@ fn replace_shore(harbour: &mut Harbour, command: &str) {
 
 #[test]
 fn a_new_shore_lists_a_boat_that_lost_its_label_and_clears_one_that_never_had_it() {
-    let mut harbour = Harbour::running(&["auk", "brant", "coot"]);
+    let mut harbour = Harbour::running(&["auk", "coot", "brant"]);
     harbour.ok("label auk,brant --add deep --fleet fleet");
     harbour.ok("new-track sonar --fleet fleet --model model1 --only deep");
     harbour.at_shore("import fleet/sonar.track");
@@ -312,7 +312,7 @@ fn a_new_shore_lists_a_boat_that_lost_its_label_and_clears_one_that_never_had_it
 
 #[test]
 fn a_restored_shore_lists_a_boat_on_a_withdrawn_version_that_the_fleet_has_moved_past() {
-    let mut harbour = Harbour::running(&["auk", "brant", "coot"]);
+    let mut harbour = Harbour::running(&["auk", "coot", "brant"]);
     harbour.at_shore("backup copy");
     harbour.release(2);
     harbour.wait_running("brant", 2);
@@ -322,9 +322,9 @@ fn a_restored_shore_lists_a_boat_on_a_withdrawn_version_that_the_fleet_has_moved
     harbour.at_shore("import fleet/amendments --withdraw");
     publish_with_the_new_key(&harbour, 3);
     harbour.at_shore("stage 3 --percent 100");
-    ["auk", "coot"].iter().for_each(|boat| harbour.wait_running(boat, 3));
+    ["auk", "coot"].iter().for_each(|boat| harbour.wait_for(boat, "activated", 3));
     replace_shore(&mut harbour, "restore copy");
-    wait_listed(&harbour, &[2]);
+    wait_listed(&harbour, &[3]);
 }
 
 fn wait_listed(harbour: &Harbour, boats: &[u16]) {
