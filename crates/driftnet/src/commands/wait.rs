@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
-use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView, Patience, Unproven};
+use driftnet_shore::{Alert, AuditAction, Ending, FleetView, Patience, Unproven};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -38,6 +38,8 @@ enum Outcome {
     TimedOut = 4,
     /// A newer version, another plan or another release with this number, has taken its place.
     Replaced = 5,
+    /// The operator has completed it with `promote`, though its last stage was stuck.
+    Promoted = 9,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -65,7 +67,7 @@ pub fn wait(
     timeout: Option<Duration>,
     format: Format,
 ) -> Result<ExitCode> {
-    let mut began = ordered.and_then(|fleet| beginning(fleet, version));
+    let mut plan = ordered.map(|fleet| plan_number(fleet, version));
     let (start, mut progress) = (Instant::now(), Progress::new());
     let mut behind = Behind::default();
     let (outcome, text) = loop {
@@ -76,15 +78,14 @@ pub fn wait(
         match shore.with_patience(if is_nearly_over { Patience::Brief } else { Patience::Full }).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                // The other shores end this doubt as they start, while the rollout goes on.
-                let awaits_shores = matches!(doubt_of(fleet), Some(Unproven::Unmerged { .. }));
-                if timeout.is_none() || !awaits_shores {
+                // A restore pauses the rollout, so waiting cannot end it. After any other doubt it goes on by itself.
+                if matches!(doubt_of(fleet), Some(Unproven::Restored | Unproven::FewBoats { .. })) {
                     progress.live.suspend(|| behind.still(fleet))?;
                 }
-                began = began.or_else(|| beginning(fleet, version));
+                plan = plan.or(doubt_of(fleet).is_none().then(|| plan_number(fleet, version)));
                 match known_ending(&station, fleet, version)? {
                     Some(end @ (Outcome::Recalled, _)) => break end,
-                    _ if began.as_ref().is_some_and(|began| has_another_plan(fleet, began)) => {
+                    _ if plan.is_some_and(|plan| plan < plan_number(fleet, version)) => {
                         break (
                             Outcome::Replaced,
                             format!(
@@ -114,22 +115,9 @@ pub fn wait(
     Ok(ExitCode::from(outcome as u8))
 }
 
-/// The entry that began the version's rollout, if that is under way.
-fn beginning(fleet: &FleetView, version: Version) -> Option<Entry> {
-    fleet.rollout_of(version)?;
-    fleet
-        .audit
-        .iter()
-        .rfind(|it| it.version == version && matches!(it.action, AuditAction::Began(_)))
-        .cloned()
-}
-
-/// Whether the rollout that `began` was begun again with another plan before it ended. The same plan is the same rollout.
-fn has_another_plan(fleet: &FleetView, began: &Entry) -> bool {
-    let since =
-        fleet.audit.iter().skip_while(|entry| *entry != began).filter(|entry| entry.version == began.version);
-    let mut actions = since.map(|entry| &entry.action).take_while(|it| !matches!(it, AuditAction::Ended(_)));
-    actions.any(|action| matches!(action, AuditAction::Began(_)) && *action != began.action)
+/// Rises whenever the version's rollout is begun again with another plan before it has ended.
+fn plan_number(fleet: &FleetView, version: Version) -> u32 {
+    fleet.history.replaced.get(&version).copied().unwrap_or(0)
 }
 
 fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Result<Option<(Outcome, String)>> {
@@ -168,14 +156,15 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         Some(last) if is_withdrawn || *last == AuditAction::Ended(Ending::RolledBack) => {
             (Outcome::Recalled, format!("Version {version} is recalled."))
         }
-        Some(AuditAction::Ended(Ending::Complete)) => (
-            Outcome::Done,
-            format!(
-                "The rollout of version {version} is complete: {}.{}",
-                counts(fleet, version),
-                held_back::now(fleet, version)
-            ),
-        ),
+        Some(AuditAction::Ended(Ending::Complete)) => {
+            let is_promoted = last.map_or(fleet.history.promoted.contains(&version), |it| it.who.is_some());
+            let (outcome, how) = match is_promoted {
+                true => (Outcome::Promoted, " by `promote`, and its last stage was not found healthy"),
+                false => (Outcome::Done, ""),
+            };
+            let (counts, held) = (counts(fleet, version), held_back::now(fleet, version));
+            (outcome, format!("The rollout of version {version} is complete{how}: {counts}.{held}"))
+        }
         Some(AuditAction::Began(_)) => {
             (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))
         }

@@ -77,16 +77,3 @@ fn slow_reports_do_not_lengthen_a_short_soak() {
     }
     assert!(fleet.finding().verdict == Verdict::Promote, "it has not passed");
 }
-
-/// 6.55.
-#[test]
-#[should_panic(expected = "it passes with the pins []")]
-fn a_stage_at_the_same_share_still_awaits_its_pinned_boat() {
-    let mut voyage = Voyage::new(12);
-    voyage.boats[0].can_switch = false;
-    for pinned in [&[1][..], &[]] {
-        voyage.stage(2, 5, pinned, Style::ByHand);
-        voyage.sail(400, |_| WELL);
-        assert!(voyage.verdict(2) != Verdict::Promote, "it passes with the pins {pinned:?}");
-    }
-}

@@ -143,6 +143,7 @@ impl Sea {
             percent,
             watch: Watch::default(),
             picks: Picks::default(),
+            named: None,
         }));
     }
 
