@@ -36,7 +36,7 @@ mod track;
 pub mod wire;
 
 pub use cut::cut;
-pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time};
+pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time, backoff};
 pub use driftnet_transfer as transfer;
 pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};
@@ -46,5 +46,5 @@ pub use reports::HEARTBEAT;
 pub use retention::Retention;
 pub use saves::Urgency;
 pub use submissions::BundlePart;
-pub use track::Activity;
+pub use track::{Activity, CrewsHold};
 pub use wire::{Frame, Keyring};

@@ -152,7 +152,11 @@ fn killed_in_a_revert() -> Harbour {
 }
 
 fn deputy(harbour: &Harbour) -> Option<Pid> {
-    fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
+    deputies(harbour).next()
+}
+
+fn deputies(harbour: &Harbour) -> impl Iterator<Item = Pid> {
+    fs::read_dir("/proc").unwrap().flatten().filter_map(|process| {
         let is_aboard = fs::read_link(process.path().join("cwd")).ok()? == harbour.path("auk");
         let is_deputy =
             is_aboard && fs::read_to_string(process.path().join("cmdline")).ok()?.contains("--deputy");
@@ -163,6 +167,24 @@ fn deputy(harbour: &Harbour) -> Option<Pid> {
 #[test]
 fn a_rolled_back_model_is_stopped_though_no_daemon_follows_the_one_that_died() {
     killed_in_a_revert().wait_until_it_has("off");
+}
+
+/// No daemon gets as far as a command, which would end the deputies before its own.
+#[test]
+fn and_only_once_though_several_daemons_have_died() {
+    let (mut harbour, disk) = (on_version_2(&commands(LOAD)), FaultyDisk::new());
+    harbour.stop("auk", Signal::TERM);
+    harbour.at_shore("rollback 2");
+    let _hung = disk.fault(Calls::READ, "weights/head", Effect::Hang);
+    for _ in 0..3 {
+        let before = Vec::from_iter(deputies(&harbour));
+        harbour.start_with("auk", disk.driftnet());
+        harbour.wait_until("it has a deputy", || deputies(&harbour).any(|it| !before.contains(&it)));
+        thread::sleep(Duration::from_secs(2));
+        harbour.stop("auk", Signal::KILL);
+    }
+    harbour.wait_until("every deputy is gone", || deputy(&harbour).is_none());
+    assert_eq!(harbour.read("auk/stops"), "\n");
 }
 
 #[test]
@@ -313,4 +335,48 @@ fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
     harbour.ok("rotate release --withdraw 2 --fleet fleet --records records");
     harbour.at_shore("import fleet/amendments --withdraw");
     wait_held_on(1);
+}
+
+/// Brant's data folder is replaced with a copy of auk's. Brant is left off.
+fn copy_the_data_folder(harbour: &mut Harbour) {
+    ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+    fs::remove_dir_all(harbour.path("brant/data")).unwrap();
+    harbour.copy("auk/data", "brant/data");
+    harbour.start("auk");
+}
+
+fn assert_brant_stays_on_version_1(harbour: &mut Harbour) {
+    for _ in 0..2 {
+        harbour.start("brant");
+        harbour.wait_until("it loads a model", || !harbour.status("brant")["running"].is_null());
+        thread::sleep(Duration::from_secs(25));
+        assert_eq!(harbour.count("brant", "activated", 2), 0);
+        harbour.stop("brant", Signal::TERM);
+    }
+}
+
+#[test]
+fn a_sisters_data_folder_does_not_put_a_boat_in_her_stage() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 3 --pin auk --exclude brant");
+    harbour.wait_running("auk", 2);
+    copy_the_data_folder(&mut harbour);
+    harbour.refused("guard --config brant/driftnet.toml", &[]);
+    harbour.ok("recover --config brant/driftnet.toml");
+    assert!(harbour.is_current("brant", 1));
+    harbour.start("brant");
+    copy_the_data_folder(&mut harbour);
+    assert_brant_stays_on_version_1(&mut harbour);
+}
+
+#[test]
+fn a_sisters_data_folder_does_not_end_a_hold() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.at_shore("hold 6h auk brant --wait");
+    harbour.at_shore("hold 0s auk --wait");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    copy_the_data_folder(&mut harbour);
+    assert_brant_stays_on_version_1(&mut harbour);
 }
