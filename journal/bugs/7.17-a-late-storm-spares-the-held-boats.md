@@ -15,7 +15,7 @@ in three, counting those that have moved on, or have a chance under 0.2%.
 **What failed.** In small fleets this traded one error for the other. Among 12 boats it saved 5 good releases and missed 6
 more sick ones, so it applies only above 30 boats. Asking for nine in ten, and in the first trial too, missed 11 more.
 
-**Test.** `a_late_storm_that_happens_to_spare_the_held_boats_recalls_nothing`, in `verdict`.
+**Test.** `a_late_storm_that_happens_to_spare_the_held_boats_recalls_nothing`, in `verdict`, which fails without the fix.
 
 **Cost.** A late sickness of under half the fleet is left to the lots. Among 100 boats, with all the fixes of
 [entry 348](../348-a-fleet-with-a-past.md), about six more sick islands of 97 were missed.

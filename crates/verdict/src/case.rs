@@ -23,6 +23,8 @@ pub struct Case<'a> {
     pub newer_rolled_back: &'a [Stage<'a>],
     /// The boats whose reports show that they have had no newer release to load, since it is still on its way.
     pub still_fetching: &'a [BoatId],
+    /// The boats that are still held back from the release that the fleet ran before this one.
+    pub held_before: &'a [BoatId],
     /// Every enrolled boat, in any order.
     pub boats: &'a [Boat<'a>],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.

@@ -35,7 +35,9 @@ fn with_comparable_baselines(scene: &Scene) -> Vec<(usize, Measurements)> {
         let tag = Tag::of_stage(stage.plan.signed_at);
         let is_odd = |boat: &Measurements| boat.since(tag).is_some_and(|it| it.is_of_another_version());
         let is_added = |id| scene.staging(id).is_some_and(|it| std::ptr::eq(it.plan, stage.plan));
-        let odd = heard().filter(|&(_, id, boat)| is_odd(boat) && is_added(id));
+        // A boat on version 0.2.0 does not say that it has skipped a release.
+        let odd = heard()
+            .filter(|&(_, id, boat)| (is_odd(boat) || scene.case.held_before.contains(&id)) && is_added(id));
         let mut odd: Vec<_> = odd.map(|(at, _, boat)| (at, boat.clone())).collect();
         let rest = || scene.boats().filter_map(|it| it.measurements).filter(|it| !is_odd(it));
         if odd.is_empty() {

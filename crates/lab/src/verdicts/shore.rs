@@ -102,6 +102,7 @@ impl<'a> Shore<'a> {
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
             still_fetching: &[],
+            held_before: &[],
             is_gated: has_gate && next_percent.is_some(),
             boats: &boats,
             next_size,

@@ -16,6 +16,7 @@ pub struct Fleet {
     pub next_size: Option<usize>,
     pub in_transit_until: Clock,
     pub has_passed: bool,
+    pub held_before: Vec<BoatId>,
     pub stages: Vec<(Option<BitSet>, Plan)>,
     pub boats: Vec<Member>,
     /// What the last finding left for the next.
@@ -77,6 +78,7 @@ impl Fleet {
             sample_every_s,
             next_size: None,
             has_passed: false,
+            held_before: Vec::new(),
             in_transit_until: Clock::default(),
             stages: Vec::new(),
             boats,
@@ -148,6 +150,7 @@ impl Fleet {
             newer: &[],
             newer_rolled_back: &[],
             still_fetching: &[],
+            held_before: &self.held_before,
             is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,

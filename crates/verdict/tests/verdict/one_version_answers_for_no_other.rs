@@ -117,3 +117,16 @@ fn a_holdback_can_end_once_most_boats_have_moved_on() {
         assert_eq!(voyage.verdict(2) == Verdict::Promote, is_healthy);
     }
 }
+
+/// These logbooks know nothing of the release between, and so report as those of version 0.2.0 do.
+#[test]
+fn a_held_back_boat_need_not_say_that_it_has_skipped_a_release() {
+    for (score, is_recalled) in [(0.8, false), (0.6, true)] {
+        let (mut fleet, held) = (Fleet::new(15), [1, 2, 3].map(driftnet_base::BoatId));
+        fleet.held_before = held.to_vec();
+        fleet.sail(400, |boat| if held.contains(&boat.id) { WELL } else { 0.8 });
+        fleet.stage(3, &held, Style::ByHand);
+        fleet.sail(400, |boat| if held.contains(&boat.id) { score } else { 0.8 });
+        assert_eq!(fleet.recall().is_some(), is_recalled);
+    }
+}

@@ -145,6 +145,7 @@ impl Voyage {
             newer: &self.views(|it| it > version && !self.rolled_back.contains(&it)),
             newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),
             still_fetching: &[],
+            held_before: &[],
             is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: None,

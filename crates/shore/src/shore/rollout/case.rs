@@ -58,6 +58,8 @@ impl Shore {
             let newer = newer.filter(|it| ledger.is_rolled_back(it) == is_rolled_back);
             Vec::from_iter(newer.flat_map(|it| ledger.stages(it)).map(with_its_audience))
         });
+        let followed =
+            ledger.staged().find(|(it, stage)| it.version < release.version && stage.boats.is_none());
         let answer = verdict::judge(&Case {
             now: self.verdict_clock(),
             listening_since: self.judging.clock.at_start(),
@@ -66,6 +68,9 @@ impl Shore {
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
             still_fetching: &self.still_fetching(release, roster),
+            held_before: &Vec::from_iter(
+                followed.iter().flat_map(|(_, stage)| stage.plan.lots.held.iter().map(BoatId)),
+            ),
             boats: &boats,
             next_size: prospect.next_percent.and_then(|it| self.next_size(release.version, it, boats.len())),
             is_gated: prospect.is_gated,
