@@ -207,6 +207,10 @@ impl ProtocolLoop {
             Output::Sample(call) if kind_of(call.track).is_some() => {
                 upgrade::sample(self.clock.now(), &mut self.node, call.track)
             }
+            // An older config's `health` may no longer work.
+            Output::Sample(call) if self.upgrader.is_looking_back() => {
+                self.node.handle_no_sample(self.clock.now(), call.track)
+            }
             Output::Sample(call) => {
                 self.tracks.of(call.track).start_sample(self.clock.now(), &mut self.node, call)
             }

@@ -368,3 +368,36 @@ fn a_first_model_is_tried_again_after_an_outage_that_fails_its_check() {
         .wait_until("it loads, or is recalled", || runs(2) || harbour.count("auk", "heard_rollback", 2) > 0);
     assert!(runs(2), "the sound model was blamed");
 }
+
+impl Harbour {
+    /// Corrupts a release's files and its delta. `name` begins the name of each, as `sorter@2-` does.
+    pub fn ruin(&self, boat: &str, name: &str) {
+        let list = |folder| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let named = |folder: &str, is_wanted: fn(&str) -> bool| {
+            let own = move |it: &std::path::PathBuf| {
+                it.to_str().unwrap().split_once(name).is_some_and(|(_, rest)| is_wanted(rest))
+            };
+            list(self.path(format!("{boat}/data/{folder}"))).filter(own)
+        };
+        let model = named("versions", |rest| !rest.contains('.')).flat_map(list);
+        for file in model.chain(named("chunks", |rest| !rest.contains("index"))) {
+            fs::set_permissions(&file, std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
+            fs::write(&file, Vec::from_iter(fs::read(&file).unwrap().iter().map(|byte| byte ^ 1))).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_boat_that_has_lost_the_label_returns_to_its_repaired_model() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    harbour.ok("label brant --remove gpu --fleet fleet");
+    harbour.ok("import fleet/amendments --config brant/driftnet.toml");
+    BOATS.iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+    harbour.ruin("brant", "sorter@2-");
+    harbour.start("brant");
+    harbour.wait_sorting("brant", 1);
+    harbour.start("auk");
+    harbour.wait_sorting("brant", 2);
+}

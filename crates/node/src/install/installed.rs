@@ -271,10 +271,17 @@ impl Installed {
         let allowed = move || {
             let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
             let wanted = newer.filter(|release| !self.is_given_up(release) && !self.is_set_aside(release));
-            wanted.filter(move |release| ledger.allows(release, boat))
+            wanted.filter(move |release| self.may_move_to(ledger, release, boat))
         };
         let must_return = self.held_on > floor && allowed().any(|release| self.is_held_on(release));
         allowed().filter(move |release| !must_return || self.is_held_on(release))
+    }
+
+    /// A boat that has lost the track's label takes no new version, but returns to one that it has run.
+    pub fn may_move_to(&self, ledger: &Ledger, release: &Release, boat: BoatId) -> bool {
+        let is_staged =
+            || !ledger.is_rolled_back(release) && ledger.stages(release).iter().any(|it| it.includes(boat));
+        ledger.allows(release, boat) || self.has_loaded(release) && is_staged()
     }
 
     /// A hold lets a boat that has lost this version move to it, and to no other.
@@ -499,11 +506,11 @@ impl Installed {
         }
     }
 
-    /// The version that a revert from this one should end on, if that is a displaced one.
-    pub fn displaced_before(&self, ledger: &Ledger, from: Version) -> Option<Version> {
+    /// The version that a revert from this one should end on, if that is displaced or damaged.
+    pub fn lost_before(&self, ledger: &Ledger, from: Version) -> Option<Version> {
         let mut older = ledger.live().filter(|it| it.version < from);
         let previous = older.find(|it| self.is_displaced(it) || self.has_loaded(it))?;
-        self.is_displaced(previous).then_some(previous.version)
+        (self.is_displaced(previous) || self.is_damaged(previous)).then_some(previous.version)
     }
 
     fn is_displaced(&self, release: &Release) -> bool {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, Version, role};
 use driftnet_store::{Job, Reading};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use super::AnswerTimer;
 use crate::{
@@ -37,6 +37,7 @@ struct TakenHold {
     saving: Option<HoldOrder>,
     /// What the disk was last given.
     bytes: Option<Bytes>,
+    began_on: Option<Version>,
     is_in_force: bool,
     answer_timer: AnswerTimer,
 }
@@ -53,7 +54,7 @@ impl ShoreHold {
     /// Takes up what an earlier run saved in the data folder.
     pub fn resume(now: Time, ledger: &Ledger, saved: &Reading<Bytes>) -> Self {
         let taken = match saved.clone().parse(|bytes| decode(&bytes)) {
-            Reading::Found((order, left_s)) => TakenHold::resumed(now, order, left_s, Some(order)),
+            Reading::Found(copy) => TakenHold::resumed(now, copy, Some(copy.0)),
             Reading::Absent => return Self(None),
             Reading::Unknown(_) => {
                 let length_s = timers::UNREADABLE_HOLD.as_secs() as u32;
@@ -66,18 +67,19 @@ impl ShoreHold {
         Self(Some(Box::new(taken)))
     }
 
-    /// The version that was saved with a hold which has yet to end.
-    pub fn began_on(saved: &Reading<Bytes>) -> Option<Version> {
-        let Reading::Found(bytes) = saved else { return None };
-        decode::<(HoldOrder, u32, Version)>(bytes)
-            .filter(|&(_, left_s, _)| left_s > 0)
-            .map(|(.., version)| version)
+    /// The version that an earlier run saved with the hold, unless that has ended.
+    pub fn began_on(&self, now: Time) -> Option<Version> {
+        self.0.as_ref().filter(|taken| taken.ends_at > now)?.began_on
+    }
+
+    pub fn forget_beginning(&mut self) {
+        self.0.iter_mut().for_each(|taken| taken.began_on = None);
     }
 
     /// Takes up what an earlier run saved in the second place.
     pub fn recall(&mut self, now: Time, ledger: &Ledger, saved: &Bytes) {
-        let Some((order, left_s)) = decode(saved) else { return };
-        let copy = TakenHold::resumed(now, order, left_s, None);
+        let Some(copy) = decode(saved) else { return };
+        let copy = TakenHold::resumed(now, copy, None);
         let rank = |TakenHold { order, ends_at, .. }: &TakenHold| {
             let is_in_force = order.key == ledger.trust().keys().rollout;
             (order.number != STAND_IN, is_in_force, order.number, Reverse(*ends_at))
@@ -142,7 +144,11 @@ impl ShoreHold {
     fn take(&mut self, now: Time, out: &mut Outputs, order: HoldOrder, clock: u32) {
         if self.0.as_ref().is_none_or(|it| it.order.key != order.key || it.order.number < order.number) {
             let (left_s, saving) = (order.hold.left_s(clock), self.0.as_ref().and_then(|it| it.saving));
-            self.0 = Some(Box::new(TakenHold { saving, ..TakenHold::new(now, order, left_s) }));
+            self.0 = Some(Box::new(TakenHold {
+                saving,
+                began_on: self.began_on(now),
+                ..TakenHold::new(now, order, left_s)
+            }));
             out.event(Event::HeardHold { seconds: left_s });
         }
     }
@@ -180,8 +186,13 @@ impl ShoreHold {
 }
 
 impl TakenHold {
-    fn resumed(now: Time, order: HoldOrder, left_s: u32, saved: Option<HoldOrder>) -> Self {
-        Self { saved, bytes: Some(encode(order, left_s, None)), ..Self::new(now, order, left_s) }
+    fn resumed(now: Time, (order, left_s, began_on): SavedHold, saved: Option<HoldOrder>) -> Self {
+        Self {
+            saved,
+            began_on,
+            bytes: Some(encode(order, left_s, began_on)),
+            ..Self::new(now, order, left_s)
+        }
     }
 
     fn new(now: Time, order: HoldOrder, left_s: u32) -> Self {
@@ -193,6 +204,7 @@ impl TakenHold {
             saved: None,
             saving: None,
             bytes: None,
+            began_on: None,
             is_in_force: false,
             answer_timer: AnswerTimer::default(),
         }
@@ -210,7 +222,11 @@ fn encode(order: HoldOrder, left_s: u32, began_on: Option<Version>) -> Bytes {
     [&body[..], &Hash::of(&body).0].concat().into()
 }
 
-fn decode<T: DeserializeOwned>(bytes: &Bytes) -> Option<T> {
+/// The order, the seconds that are left of it, and the version that the hold began on.
+type SavedHold = (HoldOrder, u32, Option<Version>);
+
+fn decode(bytes: &Bytes) -> Option<SavedHold> {
     let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| Hash::of(body).0 == **hash)?;
-    postcard::from_bytes(body).ok()
+    let ((order, left_s), rest) = postcard::take_from_bytes(body).ok()?;
+    Some((order, left_s, postcard::from_bytes(rest).ok()))
 }

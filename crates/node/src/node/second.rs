@@ -146,7 +146,9 @@ impl Node {
     }
 
     /// Takes the entries about holds that an earlier run left in the second place.
-    pub(super) fn recall_holds(&mut self, entries: Vec<Kept>) {
+    pub(super) fn recall_holds(&mut self, mut entries: Vec<Kept>) {
+        // A version is capped by the latest hold, so that must be known first.
+        entries.sort_by_key(|entry| matches!(entry, Kept::HeldOn(..)));
         for entry in entries {
             if !self.second.holds.contains(&entry) {
                 self.with_each_track(|track, shared| {

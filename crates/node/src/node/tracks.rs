@@ -88,7 +88,7 @@ impl Node {
 
     /// What the driver must save with a hold that has just been granted.
     pub fn hold_began_on(&self, track: TrackName) -> Option<Version> {
-        self.track(track).hold_began_on
+        self.track(track).hold_began_on(self.link.now)
     }
 
     /// Takes up a hold that an earlier run granted. Call this as soon as the track is known.

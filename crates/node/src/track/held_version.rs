@@ -11,6 +11,7 @@ impl Track {
         let Some(running) = self.activator.running().map(|it| it.version) else { return };
         self.installed.held_on = Some(running);
         self.hold_began_on = Some(running);
+        self.shore_hold.forget_beginning();
     }
 
     /// Call before the activator chooses a version.
@@ -29,7 +30,7 @@ impl Track {
             hold_began_on.take_if(|_| is_over);
             held_on.filter(|_| !is_over)
         } else if running.is_some() || activator.stop().is_some() {
-            held_on.or_else(|| installed.displaced_before(ledger, installed.held_on?)).max(running)
+            held_on.or_else(|| installed.lost_before(ledger, installed.held_on?)).max(running)
         } else {
             // A version that is rolled back binds the boat to nothing, but shows that the hold is older than the revert.
             installed.held_on

@@ -22,14 +22,21 @@ impl Track {
     pub fn resume_hold(&mut self, now: Time, hold: CrewsHold) {
         self.activator.set_crews_hold(now + hold.left);
         let began_on = hold.began_on.filter(|_| !hold.left.is_zero());
-        // A held boat can only have fallen, so of two holds the later began on the older version.
-        self.hold_began_on = self.hold_began_on.into_iter().chain(began_on).min();
-        self.cap_held_version();
+        self.hold_began_on = self.hold_began_on.or(began_on);
+        self.installed.held_on = self.installed.held_on.or(began_on);
+        self.cap_held_version(now);
+    }
+
+    /// The version that ran when the latest hold began. Each hold saves this in the write that confirms it. A held boat
+    /// can only have fallen, so of two holds the later began on the older version.
+    pub fn hold_began_on(&self, now: Time) -> Option<Version> {
+        self.hold_began_on.into_iter().chain(self.shore_hold.began_on(now)).min()
     }
 
     /// The second place may have missed the beginning of the latest hold.
-    fn cap_held_version(&mut self) {
-        self.installed.held_on = self.installed.held_on.map(|it| it.min(self.hold_began_on.unwrap_or(it)));
+    fn cap_held_version(&mut self, now: Time) {
+        self.installed.held_on =
+            self.installed.held_on.map(|it| it.min(self.hold_began_on(now).unwrap_or(it)));
     }
 
     /// The entries that the second place should have: shore's hold, and the version that any hold is keeping.
@@ -47,7 +54,7 @@ impl Track {
             }
             &Kept::HeldOn(track, version, of) if (track, of) == (self.name, boat) => {
                 self.installed.held_on = self.installed.held_on.max(Some(version));
-                self.cap_held_version();
+                self.cap_held_version(now);
             }
             _ => {}
         }

@@ -59,9 +59,8 @@ pub(crate) struct Track {
     activator: Activator,
     shore_hold: ShoreHold,
     shores_hold_is_beginning: bool,
-    /// While the boat is held: the version that ran when the latest hold began. Each hold saves this in the write that
-    /// confirms it.
-    pub hold_began_on: Option<Version>,
+    /// The version on which a hold began in this run, or the crew's in an earlier one.
+    hold_began_on: Option<Version>,
     lost_list: lost_list::LostList,
     retries: Retries,
     scrubber: Scrubber,
@@ -117,7 +116,7 @@ impl Track {
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
             shores_hold_is_beginning: false,
-            hold_began_on: ShoreHold::began_on(&contents.hold),
+            hold_began_on: None,
             lost_list: Default::default(),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
@@ -233,9 +232,9 @@ impl Track {
         if self.shores_hold_is_beginning {
             self.begin_hold();
         }
-        let Self { shore_hold, activator, installed, hold_began_on, .. } = self;
-        shore_hold
-            .review(link.now, out, *hold_began_on, |out| activator.halt(out, ledger, installed).is_ok());
+        let began_on = self.hold_began_on(link.now);
+        let Self { shore_hold, activator, installed, .. } = self;
+        shore_hold.review(link.now, out, began_on, |out| activator.halt(out, ledger, installed).is_ok());
         activator.set_shores_hold(shore_hold.ends_at());
     }
 

@@ -204,3 +204,26 @@ fn or_though_both_places_missed_it() {
     offer_second(&mut boat);
     assert!(boat.has == Some(1), "it left the version that it was held on");
 }
+
+#[test]
+fn the_lease_alone_brings_it_back_to_a_version_that_it_has_lost() {
+    let mut boat = Aboard::on(2);
+    hold(&mut boat, 60 * MINUTE);
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    boat = restart_held(boat);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
+}
+
+#[test]
+fn a_revert_past_a_corrupt_fallback_ends_on_that_once_it_is_repaired() {
+    let mut boat = Aboard::on(3);
+    hold(&mut boat, 60 * MINUTE);
+    boat.ruin(2);
+    boat.roll_back(3);
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(1));
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
+}

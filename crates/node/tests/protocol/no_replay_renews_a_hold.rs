@@ -186,3 +186,28 @@ fn a_confirmed_hold_names_its_version_though_no_other_write_has_ended() {
     offer_second(&mut boat);
     assert_eq!(boat.has, Some(1));
 }
+
+#[test]
+fn the_file_of_an_earlier_hold_does_not_name_a_later_ones_version() {
+    let mut boat = Aboard::on(1);
+    let hold = |boat: &mut Aboard, since, length_s| {
+        hear(&mut boat.bench, &list(since, Some((since, length_s))));
+        boat.pass(5, obeys);
+        std::fs::read(boat.bench.path("shore-hold")).unwrap()
+    };
+    let earlier = hold(&mut boat, 1000, 3600);
+    hold(&mut boat, 1010, 0);
+    boat.deliver(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(2));
+    let later = hold(&mut boat, 1100, 3600);
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    std::fs::remove_file(boat.bench.path("shore-hold")).unwrap();
+    std::fs::write(boat.bench.path("shore-hold"), earlier).unwrap();
+    boat = boat.restart();
+    let track = TrackName::DEFAULT;
+    let entries = vec![Kept::HeldOn(track, Version(2), BOAT), Kept::Hold(track, later.into(), BOAT)];
+    boat.bench.node.handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
+}

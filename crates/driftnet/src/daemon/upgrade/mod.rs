@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `check` | Wait for an answer from shore, ask the launcher for a trial, and end. It fails once the attempts are used up. |
 //! | `activate` of what runs | Succeeds once the launcher has kept the slot, for which `proof` gathers the evidence. |
-//! | `activate` of an older version | Have the launcher forget the slot that runs, and end. |
+//! | `activate` of an older version | Have the launcher forget the slot that runs, and end. A kept config that is only damaged stays. |
 //! | `health` | Gives 1 while the boat's detectors run, and 0 while one is down. |
 
 mod detectors;
@@ -247,7 +247,7 @@ impl Upgrader {
         }
     }
 
-    fn is_looking_back(&self) -> bool {
+    pub fn is_looking_back(&self) -> bool {
         self.launcher.as_ref().is_some_and(|launcher| launcher.briefing.launch.look_back.is_some())
     }
 
@@ -329,6 +329,12 @@ impl Upgrader {
                 self.try_when_ready(now, node, call);
                 return None;
             }
+            // The config was sound when this run read it, and the boat may need it to fetch the repair.
+            (_, Some(running))
+                if running.kind == Kind::Config && self.proof.is_none() && self.is_live(&running) =>
+            {
+                return Some(Err("the config's file is being repaired".to_owned().into()));
+            }
             (_, running) => running.iter().for_each(|running| self.forget(now, node, running)),
         }
         Some(Ok(()))
@@ -390,6 +396,10 @@ impl Upgrader {
         if self.running(slot.kind).as_ref() == Some(slot) {
             self.end(now, node);
         }
+    }
+
+    fn is_live(&self, slot: &Slot) -> bool {
+        self.in_slots.iter().any(|release| slot_of(release).as_ref() == Some(slot))
     }
 
     fn running(&self, kind: Kind) -> Option<Slot> {

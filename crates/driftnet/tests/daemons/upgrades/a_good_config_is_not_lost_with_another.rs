@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use driftnet_launcher::Slots;
 use rustix::process::Signal;
@@ -118,10 +118,67 @@ fn a_look_back_keeps_a_good_config_that_the_launcher_has_dropped() {
     harbour.wait_on("auk", CONFIG, 3);
     harbour.stop("shore", Signal::TERM);
     harbour.wait_on("auk", CONFIG, 1);
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    thread::sleep(Duration::from_secs(5));
     harbour.stop("auk", Signal::TERM);
     harbour.start_with("auk", launcher());
     harbour.wait_on("auk", CONFIG, 3);
     harbour.run(&format!("rollback 3 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
     harbour.wait_on("auk", CONFIG, 2);
+}
+
+#[test]
+fn a_config_stays_in_force_while_its_file_is_repaired() {
+    let mut harbour = having_kept(&[NO_COMMANDS]);
+    harbour.stop("shore", Signal::TERM);
+    let starts = harbour.events("auk", "started").len();
+    harbour.ruin("auk", &format!("{CONFIG}@2-"));
+    harbour.wait_for("auk", "damaged", 2);
+    thread::sleep(Duration::from_secs(25));
+    assert_eq!(harbour.events("auk", "started").len(), starts, "it left the config");
+    harbour.start("shore");
+    harbour.wait_on("auk", CONFIG, 2);
+}
+
+fn about_to_look_back() -> Harbour {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", "[detector]\nhealth = 'touch old; echo 1'\n[upgrade]\nlook_back_after = '1m'");
+    keeping(harbour, &["[detector]\nhealth = 'echo 1'"])
+}
+
+#[test]
+fn a_look_back_does_not_judge_the_model_by_an_older_health() {
+    let mut harbour = about_to_look_back();
+    harbour.stop("shore", Signal::TERM);
+    fs::remove_file(harbour.path("auk/old")).unwrap();
+    harbour.wait_on("auk", CONFIG, 1);
+    thread::sleep(Duration::from_secs(20));
+    assert!(!harbour.path("auk/old").exists());
+}
+
+/// A known issue: journal/bugs/4.108-a-held-boat-looks-back.md.
+#[test]
+#[should_panic(expected = "it looked back")]
+fn a_held_boat_does_not_look_back() {
+    let mut harbour = about_to_look_back();
+    harbour.at_shore("hold 6h auk --wait");
+    harbour.stop("shore", Signal::TERM);
+    thread::sleep(Duration::from_secs(80));
+    assert!(harbour.events("auk", "looking_back").is_empty(), "it looked back");
+}
+
+/// A known issue: journal/bugs/4.109-past-the-last-good-config.md.
+#[test]
+#[should_panic(expected = "it fell to its own file")]
+fn three_rollbacks_at_once_lead_to_the_config_before_them() {
+    let configs = ["second", "third", "fourth", "fifth"].map(commands_of);
+    let mut harbour = having_kept(&configs.each_ref().map(String::as_str));
+    harbour.stop("auk", Signal::TERM);
+    (3..=5).for_each(|version| _ = harbour.at_shore(&format!("rollback {version} --track {CONFIG}")));
+    harbour.at_shore("export records --records-only");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", CONFIG, 5);
+    harbour.run("import records --config auk/driftnet.toml");
+    thread::sleep(Duration::from_secs(60));
+    assert!(harbour.status_on("auk", CONFIG)["running"] != 1, "it fell to its own file");
 }

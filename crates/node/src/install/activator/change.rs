@@ -175,7 +175,7 @@ impl Activator {
             change.delays_a_reload || !self.may_move_forward(now, ledger, installed)
         };
         // A rotation of keys can void a stage.
-        change.forward && (is_in_the_way || !ledger.allows(&change.release, self.boat))
+        change.forward && (is_in_the_way || !installed.may_move_to(ledger, &change.release, self.boat))
     }
 
     pub(super) fn abandon(&mut self, out: &mut Outputs, installed: &mut Installed) {
