@@ -36,7 +36,7 @@ use crate::{
     doctor::why_unrunnable,
     health_output::HealthOutput,
     replica::boot_clock::since_boot,
-    supervisor::{Brand, Failure, Outcome, Supervisor, kill_tagged},
+    supervisor::{Brand, Failure, Outcome, Supervisor, kill_supervisors, kill_tagged},
 };
 
 /// In a deputy's tag, this comes before the milliseconds at which it is due.
@@ -229,7 +229,7 @@ pub fn stop_if_dead(
     let (station, this_run) = (runner.station(), runner.this_run());
     let tag = format!("{this_run}{DEPUTY}{}", due.as_millis());
     let deputy = Supervisor::start(command, tag, socket.try_clone()?, socket)?;
-    kill_tagged(|tag| {
+    kill_supervisors(|tag| {
         let its_due = tag.rsplit_once(DEPUTY).and_then(|(_, ms)| ms.parse().ok()).map(Duration::from_millis);
         let is_relieved = its_due.is_some_and(|it| since_boot() < it && due <= it + timers::DEPUTY_TOLERANCE);
         is_relieved && tag.starts_with(&station) && !tag.starts_with(&this_run)

@@ -39,7 +39,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     orphans::adopt_orphans,
-    processes::{Brand, kill_tagged},
+    processes::{Brand, kill_supervisors, kill_tagged},
     serve::Supervise,
 };
 use crate::config::CommandLine;

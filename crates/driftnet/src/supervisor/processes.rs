@@ -76,7 +76,13 @@ pub fn kill_descendants() -> bool {
 
 /// Kills the processes that have such a tag, and their descendants. Returns false if one may not be killed.
 pub fn kill_tagged(is_wanted: impl Fn(&str) -> bool) -> bool {
-    kill_families(|| all().filter(|&pid| tag(pid).is_some_and(|tag| is_wanted(&tag))).collect())
+    kill_families(|| all().filter(|&pid| tag(pid, TAG).is_some_and(|tag| is_wanted(&tag))).collect())
+}
+
+/// Kills the supervisors that are to give their commands such a tag.
+pub fn kill_supervisors(is_wanted: impl Fn(&str) -> bool) {
+    let is_one = |&pid: &i32| tag(pid, super::serve::TAG_TO_GIVE).is_some_and(|tag| is_wanted(&tag));
+    kill_families(|| all().filter(is_one).collect());
 }
 
 /// Kills the processes that `find` names, and their descendants. Returns false if one may not be killed.
@@ -180,9 +186,9 @@ fn brand(pid: i32) -> Option<Brand> {
     Some(Brand { run: words.next()?.parse().unwrap_or(0), station: words.next()?.parse().ok()? })
 }
 
-fn tag(pid: i32) -> Option<String> {
+fn tag(pid: i32, name: &str) -> Option<String> {
     let environment = fs::read(format!("/proc/{pid}/environ")).ok()?;
-    let value = |variable: &str| Some(variable.strip_prefix(TAG)?.strip_prefix('=')?.to_owned());
+    let value = |variable: &str| Some(variable.strip_prefix(name)?.strip_prefix('=')?.to_owned());
     String::from_utf8_lossy(&environment).split('\0').find_map(value)
 }
 

@@ -182,3 +182,27 @@ fn three_rollbacks_at_once_lead_to_the_config_before_them() {
     thread::sleep(Duration::from_secs(60));
     assert!(harbour.status_on("auk", CONFIG)["running"] != 1, "it fell to its own file");
 }
+
+#[test]
+fn newer_configs_do_not_clear_away_the_one_that_is_about_to_be_tried() {
+    let mut harbour = having_kept(&[]);
+    harbour.stop("auk", Signal::TERM);
+    for version in 2..=4 {
+        harbour.publish_config(version, &format!("[disk]\nscrub_mb_per_s = {version}"));
+        harbour.stage_on(CONFIG, version);
+        harbour.at_shore(&format!("export export{version}"));
+    }
+    harbour.stop("shore", Signal::TERM);
+    harbour.start_with("auk", launcher());
+    for version in 2..=4 {
+        harbour.ok(&format!("import export{version} --config auk/driftnet.toml"));
+        // By then the boat is waiting for shore's answer, to try the first.
+        thread::sleep(Duration::from_secs(if version == 2 { 60 } else { 5 }));
+    }
+    harbour.start("shore");
+    let went_back = || harbour.read("auk/log").contains("went_back");
+    harbour.wait_until("a trial ends", || {
+        went_back() || harbour.status_on("auk", CONFIG)["running"].as_u64() > Some(1)
+    });
+    assert!(!went_back());
+}
