@@ -13,3 +13,5 @@
 **Cost.** A trial lasts a hello longer. One fails if every boat behind leaves just then, and a captured boat that is the only one behind can fail all three.
 
 **What is left.** A trial for which 0.2.0 asks has no such note. One passes if it cuts off only some of the boats behind, or relays lists and not chunks. The boat itself still hears the rollback then.
+
+A boat that sails away as the trial begins shows no list either, so to demand one of every boat would fail good releases. That was not built. `or_only_one_of_two_boats_behind_it` is expected to fail, and any fix must keep `but_not_because_one_of_them_sails_away`.

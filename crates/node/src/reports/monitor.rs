@@ -199,7 +199,7 @@ impl Monitor {
             return;
         }
         match metrics {
-            None => {}
+            None => return,
             Some([]) => self.logbook.note_failed_sample(link.now),
             Some(values) => self.logbook.note_sample(link.now, values),
         }

@@ -88,3 +88,15 @@ fn an_old_version_that_no_longer_loads_does() {
     boat.pass(600, refuses_first);
     assert_eq!((boat.has, boat.loads()), (Some(2), vec![]));
 }
+
+#[test]
+fn a_sample_that_was_not_taken_does_not_end_a_test() {
+    let mut boat = sickened(false);
+    for _ in 0..300 {
+        boat.pass(1, obeys);
+        if std::mem::take(&mut boat.bench.wants_a_sample) {
+            boat.bench.node.handle_no_sample(boat.bench.now, TrackName::DEFAULT);
+        }
+    }
+    assert_eq!(boat.loads(), [1]);
+}
