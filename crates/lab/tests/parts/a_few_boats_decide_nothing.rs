@@ -60,7 +60,13 @@ fn boats_that_are_down_on_any_version_do_not_hold_a_rollout() {
     let broken: Vec<_> = all_but(&sea.canaries()).into_iter().take(4).collect();
     sea.sail(100, down(&broken));
     let picks = Picks { labels: Default::default(), pin: names(&broken[..3]), exclude: Vec::new() };
-    sea.order(Order::Stage(Staging { version: NEW, percent: 25.0, watch: Watch::default(), picks }));
+    sea.order(Order::Stage(Staging {
+        version: NEW,
+        percent: 25.0,
+        watch: Watch::default(),
+        picks,
+        named: None,
+    }));
     check!(sea, sea.reaches(100.0, 7 * MINUTE, down(&broken)));
 }
 
@@ -283,6 +289,31 @@ fn reboots_of_the_canaries_cost_a_good_release_one_more_lot() {
     reboot(&mut sea, &canaries);
     check!(sea, sea.sail_until(35 * MINUTE, well, Sea::is_complete).is_some());
     check!(sea, sea.shore.cohorts.len() == 4 && !sea.recalls(10 * MINUTE, well));
+}
+
+#[test]
+fn neither_a_gate_nor_a_pause_saves_a_release_that_keeps_crashing_its_canaries() {
+    for is_paused in [false, true] {
+        let mut sea = Sea::rolling_out(Plan { gate: !is_paused, ..plan(NINE_CANARIES) });
+        if is_paused {
+            sea.order(Order::Pause(NEW));
+        }
+        for _ in 0..17 {
+            sea.sail(MINUTE, well);
+            sea.restart_boats(sea.running(NEW));
+        }
+        check!(sea, sea.is_recalled() && sea.shore.cohorts.len() == 1, is_paused);
+    }
+}
+
+/// What is left of bug 7.15. Pinned boats on one failing power supply give the same reports.
+#[test]
+#[should_panic(expected = "it is not recalled")]
+fn nor_one_that_keeps_crashing_pinned_canaries() {
+    let picks = Picks { pin: names(&[1, 70, 140]), ..Picks::default() };
+    let mut sea = Sea::rolling_out(Plan { picks, ..gated(THREE_CANARIES) });
+    (0..6).for_each(|_| reboot(&mut sea, &[1, 70, 140]));
+    assert!(sea.is_recalled(), "it is not recalled");
 }
 
 #[test]

@@ -8,12 +8,16 @@ mod branches;
 mod exposure;
 mod instructions;
 mod releases;
+mod settings;
 mod steering;
 #[cfg(test)]
 mod tests;
 mod tokens;
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
 use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
@@ -70,6 +74,12 @@ pub struct History {
     /// How the latest rollout of each recent version ended.
     #[serde(default)]
     pub endings: BTreeMap<Version, Ending>,
+    /// The versions among those whose rollouts the operator completed, though the last stage was stuck.
+    #[serde(default)]
+    pub promoted: BTreeSet<Version>,
+    /// How often each version's unfinished rollout has given way to one with another plan.
+    #[serde(default)]
+    pub replaced: BTreeMap<Version, u32>,
     pub deliveries: Vec<PastDelivery>,
 }
 
@@ -109,7 +119,9 @@ impl State {
             self.tracks.entry(entry.track).or_default();
         }
         for runners in &entry.basis.runners {
-            self.tracks.entry(runners.track).or_default().exposures.note_runners(runners);
+            let track = runners.track;
+            let state = if track.is_default() { &mut *self } else { self.tracks.entry(track).or_default() };
+            state.exposures.note_runners(runners);
         }
         if entry.bears_on(TrackName::DEFAULT) {
             self.apply_to_track(entry);
@@ -139,6 +151,11 @@ impl State {
 
     fn apply_to_track(&mut self, entry: &Entry) {
         use AuditAction::*;
+        if let Began(plan) = &entry.action
+            && self.steering.rollout_of(entry.version).is_none_or(|it| it.plan != *plan)
+        {
+            self.releases.note_new_plan(entry.version);
+        }
         self.steering.apply(entry);
         self.releases.apply(entry);
         self.exposures.note_rollbacks(&self.releases.rollbacks);
@@ -153,6 +170,7 @@ impl State {
             }
             // A thief's number can be far ahead, and must not outrank every later order.
             Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
+            Published { .. } => self.exposures.reused.extend(self.exposures.recalled.get(&entry.version)),
             WithoutFallback(boats) => self.without_fallback = boats.clone(),
             &Delivered { delta_bytes, timing } => {
                 self.deliveries.push(PastDelivery { delta_bytes, timing });
@@ -182,6 +200,13 @@ impl State {
                 .filter(|(version, _)| self.rollout().is_none_or(|it| it.version != *version))
                 .filter_map(|(version, it)| Some((version, it.ending?)))
                 .collect(),
+            promoted: self
+                .releases
+                .all()
+                .filter(|(_, it)| it.is_promoted)
+                .map(|(version, _)| version)
+                .collect(),
+            replaced: self.releases.all().filter_map(|(version, it)| Some((version, it.replaced?))).collect(),
             deliveries: self.deliveries.clone(),
         }
     }
