@@ -8,7 +8,7 @@ there every boat must answer.
 |---|---|
 | A stage names the boat | That boat, whatever its labels are now |
 | A rotation came after the release, so a stage may be void | Every boat of the track |
-| A rotation marks the version as withdrawn | Every boat of the track |
+| A rotation marks the version as withdrawn, or only its rollback is left | Every boat of the track |
 | The version is from before a restore, so only absent boats may know a stage | Every boat of the track |
 | After a restore, a declaration's serial number is missing, so a label was replaced unseen | Every boat of the fleet, unless the stages name their boats |
 | A rolled-back stage names a boat that the roster lacks | Nobody can, so shore raises `unknown_boats` |

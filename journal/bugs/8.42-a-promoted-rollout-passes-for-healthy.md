@@ -7,4 +7,5 @@ rollout for a healthy one.
 
 **Fix.** It exits with 9, and the outcome is `promoted`. Shore's state keeps that beyond the archiving of the entry.
 
-**Test.** `a_rollout_that_promote_completed_does_not_pass_for_healthy`.
+**Tests.** `promote_completes_a_rollout_only_once_its_last_stage_is_stuck`, in `parts`, and
+`a_rollout_that_promote_completed_does_not_pass_for_healthy`, which gives a real shore that entry.

@@ -1,5 +1,7 @@
-use std::fs;
+use std::{fs, sync::Arc};
 
+use driftnet_release::Direct;
+use driftnet_store::{Job, Noted, RealDisk, Store};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -195,17 +197,34 @@ fn an_order_changes_only_the_settings_that_it_names() {
 }
 
 #[test]
-fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
-    let mut harbour = Harbour::new(&["auk"]);
-    harbour.configure("auk", "[detector]\nhealth = 'cat fog || echo 0.95'\nhealth_every = '1s'");
-    harbour.start_all();
+fn slow_real_promote() {
+    let harbour = Harbour::running(&["auk"]);
     harbour.publish(2);
-    assert_eq!(rollout(&harbour, "2 --stages 100 --soak 20s --wait --timeout 4m").0, 0);
-    std::fs::write(harbour.path("auk/fog"), "0.2").unwrap();
-    harbour
-        .wait_until("it is stuck", || harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] == true);
+    harbour.at_shore("rollout 2 --stages 100 --soak 2s");
+    for _ in 0..140 {
+        if harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] != true {
+            std::thread::sleep(std::time::Duration::from_secs(5));
+        }
+    }
+    assert_eq!(rollout(&harbour, "2 promote --wait").0, 9);
+}
+
+/// A last stage takes many minutes to get stuck, so this writes the entry that `promote` then makes.
+#[test]
+fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 100");
-    let (code, result) = rollout(&harbour, "2 promote --wait");
+    harbour.stop("shore", Signal::TERM);
+    let disk = Arc::new(RealDisk::new(harbour.path("shore/data")));
+    let (store, _) = Store::open(disk, Arc::new(Direct)).unwrap();
+    let note = r#"{"format":3,"serial":50,"unix_s":1,"version":2,"action":{"ended":"complete"},"who":"ada"}"#;
+    store.run(Job::SaveOrders {
+        sure: vec![Noted { record: None, note: Some(note.into()) }],
+        refusable: Vec::new(),
+    });
+    harbour.start("shore");
+    let (code, result) = rollout(&harbour, "2 wait --timeout 1m");
     assert!(code == 9 && result["outcome"] == "promoted", "{result}");
     assert_eq!(harbour.status("shore")["fleet"]["history"]["promoted"][0], 2);
 }
@@ -241,4 +260,18 @@ fn a_rollout_with_no_canaries_is_questioned_even_if_shore_signs_it_at_once() {
     harbour.publish(4);
     harbour.at_shore("stage 4 --percent 50");
     assert!(!warnings(4).contains("no canaries"));
+}
+
+#[test]
+fn a_version_keeps_its_labels_though_a_rotation_voids_its_stages() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.ok("label auk --add gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 100 --only gpu");
+    harbour.ok("rotate --fleet fleet --records records release");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    let staged = harbour.at_shore("stage 2 --percent 100");
+    assert!(staged.contains("auk") && !staged.contains("brant"), "{staged}");
 }

@@ -232,6 +232,7 @@ fn promote_completes_a_rollout_only_once_its_last_stage_is_stuck() {
     check!(sea, sea.sail_until(30 * MINUTE, well, Sea::alerts).is_some() && !sea.is_complete());
     sea.order(Order::Promote(NEW));
     check!(sea, sea.is_complete() && sea.shore.view().rollout.is_none());
+    assert_eq!(sea.shore.view().history.promoted, [NEW].into());
 }
 
 #[test]

@@ -108,3 +108,20 @@ fn a_report_that_was_long_on_its_way_is_shown_as_old() {
 fn so_is_the_first_that_shore_has_of_a_boot() {
     assert!(age_after(&[120]) >= 114, "it looks new");
 }
+
+#[test]
+fn a_shore_that_never_had_an_old_versions_manifest_rolls_it_back_and_lists_its_boats() {
+    let mut shore = ShoreAlone::new();
+    shore.lose_disk();
+    shore.restart();
+    let mut last = FLEET.publish(&RELEASE, fleet::one_file(&fleet::noise(3, 2000)));
+    for seed in 4..80 {
+        last.records.iter().for_each(|record| _ = shore.submit(record));
+        last = FLEET.publish(&last, fleet::one_file(&fleet::noise(seed, 2000)));
+    }
+    assert!(shore.node.ledger().release(NEW).is_none());
+    assert!(shore.order(Order::Abort(Version(200))).unwrap().is_err());
+    assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
+    shore.wait(20);
+    assert_eq!(unreverted(&shore), [1, 2, 3]);
+}

@@ -7,7 +7,12 @@ use super::Refusal;
 
 /// The rollback of a published version. This needs no roster, so it can be signed away from shore.
 pub fn rollback(ledger: &Ledger, version: Version) -> Result<Rollback, Refusal> {
-    published(ledger, version)?;
+    // A boat may still run a version whose manifest no station passes on.
+    let is_forgotten =
+        Version::FACTORY < version && version < ledger.releases()[0].version && !ledger.is_recent(version);
+    if !is_forgotten {
+        published(ledger, version)?;
+    }
     Ok(Rollback { track: ledger.track(), version, epoch: ledger.trust().epoch() })
 }
 

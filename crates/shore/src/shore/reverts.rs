@@ -73,7 +73,12 @@ impl Shore {
             let is_rotated = release.epoch < ledger.trust().epoch() || exposures.reused.contains(&version);
             recalled.are_all &= !are_lost && !is_rotated && Some(version) > exposures.restored_at;
         }
-        for version in exposures.recalled.iter().copied().chain(withdrawn_versions(ledger)) {
+        // A rollback outlasts the manifest and stages of its version.
+        let forgotten = ledger.records().filter_map(|record| match &record.content {
+            Content::Rollback(it) => Some(it.version).filter(|&it| ledger.release(it).is_none()),
+            _ => None,
+        });
+        for version in exposures.recalled.iter().copied().chain(withdrawn_versions(ledger)).chain(forgotten) {
             let fate = if ledger.release(version).is_some() { Fate::Succeeded } else { Fate::Dropped };
             versions.entry(version).or_insert(Recalled { fate, stages: Vec::new(), are_all: false });
         }

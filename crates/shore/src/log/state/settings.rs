@@ -51,7 +51,7 @@ impl Settings {
                 if was_signed
                     && (*by == Author::Elsewhere || *by == Author::Operator && rollout.is_none()) =>
             {
-                named = Named { course: named.course, ..Named::default() }
+                named = Named { course: named.course, labels: named.labels, ..Named::default() }
             }
             // The stages are used up, and another rollout must go further.
             (Ended(Ending::Complete), None) => named.course.stages = None,
