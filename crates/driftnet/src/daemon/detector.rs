@@ -7,6 +7,8 @@
 //! - Another user's process cannot be killed. If a load has left one, `stop` runs before the next load, in place of the
 //!   kill. If its command was cut short, it may yet undo a later command, which is then done again.
 //! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
+//! - The launcher cannot take away an inherited `activate` that keeps taking the boat down. So that gives way to the
+//!   config's own, or else is put off for long enough that the boat can take another config.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,8 +35,12 @@ use crate::{
     config::{self, CommandLine, Config},
     doctor::why_unrunnable,
     health_output::HealthOutput,
+    replica::boot_clock::since_boot,
     supervisor::{Brand, Failure, Outcome, Supervisor, kill_tagged},
 };
+
+/// In a deputy's tag, this comes before the milliseconds at which it is due.
+const DEPUTY: &str = "Deputy ";
 
 /// The protocol loop's handle on the thread that runs the commands.
 pub struct HookRunner {
@@ -45,6 +51,7 @@ pub struct HookRunner {
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
     running: Option<Running>,
+    began: Instant,
 }
 
 struct Running {
@@ -63,6 +70,8 @@ struct HookTask {
     sockets: Vec<(UnixStream, UnixStream)>,
     /// The `stop` that goes with a load.
     stop: Option<CommandLine>,
+    /// The `stop` is that of commands which this load replaces, and whose detector it may not reach.
+    stops_first: bool,
     /// A change to the record of the detectors, which should be on a disk before the command runs.
     saving: Option<Saving>,
 }
@@ -78,7 +87,19 @@ impl HookTask {
         let runs = if call.hook == Hook::Check { 2 } else { 1 };
         let sockets = (0..runs).map(|_| UnixStream::pair()).collect::<io::Result<Vec<_>>>()?;
         let handles = sockets.iter().map(|(near, _)| near.try_clone()).collect::<io::Result<_>>()?;
-        Ok((Self { call, serial, line: line.clone(), limit, sockets, stop: None, saving: None }, handles))
+        Ok((
+            Self {
+                call,
+                serial,
+                line: line.clone(),
+                limit,
+                sockets,
+                stop: None,
+                stops_first: false,
+                saving: None,
+            },
+            handles,
+        ))
     }
 }
 
@@ -95,17 +116,17 @@ impl HookRunner {
         let runner = HookThread { names: record.names_with(boat), ..HookThread::new(config, boat) };
         spawn_thread("detector", move || runner.serve(queue, &post))?;
         let (track, commands, record) = (config.track, config.detector.clone(), record.clone());
-        Ok(Self { track, commands, record, tasks, serial: 0, running: None })
+        Ok(Self { track, commands, record, tasks, serial: 0, running: None, began: Instant::now() })
     }
 
     pub fn commands(&self) -> &config::Detector {
         &self.commands
     }
 
-    /// Takes the recorded commands if it has none. Returns whether it did.
+    /// Takes up the commands in force, unless one is running. Returns whether they have changed.
     pub fn recall_commands(&mut self) -> bool {
-        let recorded = self.commands.activate.is_none().then(|| self.record.commands(self.track)).flatten();
-        recorded.map(|recorded| self.commands.take_control_from(recorded)).is_some()
+        let due = self.record.in_force(self.track, &self.commands).filter(|_| self.running.is_none());
+        due.map(|due| self.commands.take_control_from(due)).is_some()
     }
 
     /// Records that these commands have loaded the detector.
@@ -120,6 +141,12 @@ impl HookRunner {
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
     pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
+        let fatal = self.record.fatal_commands(self.track).filter(|_| call.hook.loads());
+        let replaced = fatal.filter(|it| it.activate != self.commands.activate);
+        if call.hook.loads() && self.began.elapsed() < self.record.load_delay(self.track) {
+            complain(&call, "it is put off, since the boat keeps going down while it runs");
+            return Some(Answer::DidNotRun);
+        }
         let saving =
             call.hook.loads().then(|| self.record.note(self.track, self.controls(), false)).flatten();
         let Some((line, limit)) = self.commands.command(call.hook) else {
@@ -129,7 +156,8 @@ impl HookRunner {
             Ok((task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
                 self.serial = task.serial;
-                let task = HookTask { stop: self.commands.stop.clone(), saving, ..task };
+                let stop = replaced.as_ref().unwrap_or(&self.commands).stop.clone();
+                let task = HookTask { stop, stops_first: replaced.is_some(), saving, ..task };
                 self.running = Some(Running { sockets, ended });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
@@ -188,6 +216,7 @@ pub fn stop(config: &Config, boat: &str, record: &DetectorRecord) -> bool {
 }
 
 /// Starts a supervisor that runs this `stop` if the daemon has died by the time that it is `due`, on the boot clock.
+/// It relieves the waiting deputies of earlier runs, unless one is due sooner, or they would all run `stop` at once.
 pub fn stop_if_dead(
     config: &Config,
     boat: &str,
@@ -197,7 +226,15 @@ pub fn stop_if_dead(
 ) -> io::Result<Supervisor> {
     let (runner, call) = (HookThread::new(config, boat), blind_stop(config.track));
     let command = runner.prepare(Supervisor::deputy(line, runner.brand(), due), &call);
-    Supervisor::start(command, format!("{}Deputy", runner.this_run()), socket.try_clone()?, socket)
+    let (station, this_run) = (runner.station(), runner.this_run());
+    let tag = format!("{this_run}{DEPUTY}{}", due.as_millis());
+    let deputy = Supervisor::start(command, tag, socket.try_clone()?, socket)?;
+    kill_tagged(|tag| {
+        let its_due = tag.rsplit_once(DEPUTY).and_then(|(_, ms)| ms.parse().ok()).map(Duration::from_millis);
+        let is_relieved = its_due.is_some_and(|it| since_boot() < it && due <= it + timers::DEPUTY_TOLERANCE);
+        is_relieved && tag.starts_with(&station) && !tag.starts_with(&this_run)
+    });
+    Ok(deputy)
 }
 
 fn blind_stop(track: TrackName) -> DetectorCall {
@@ -342,6 +379,7 @@ impl HookThread {
         if changes_model(call.hook) {
             self.end_last_load();
         }
+        self.owes_a_stop |= task.stops_first;
         if let Some(stop) = task.stop.as_ref().filter(|_| call.hook.loads() && self.owes_a_stop) {
             // A `stop` may fail only because it found nothing to stop, so the load has the last word.
             self.run_unasked(blind_stop(self.track), stop, STOP_LIMIT);
