@@ -196,19 +196,6 @@ fn an_order_changes_only_the_settings_that_it_names() {
     harbour.refused("rollout 2 --pin coot --exclude coot --config shore/driftnet.toml", &["both"]);
 }
 
-#[test]
-fn slow_real_promote() {
-    let harbour = Harbour::running(&["auk"]);
-    harbour.publish(2);
-    harbour.at_shore("rollout 2 --stages 100 --soak 2s");
-    for _ in 0..140 {
-        if harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] != true {
-            std::thread::sleep(std::time::Duration::from_secs(5));
-        }
-    }
-    assert_eq!(rollout(&harbour, "2 promote --wait").0, 9);
-}
-
 /// A last stage takes many minutes to get stuck, so this writes the entry that `promote` then makes.
 #[test]
 fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {

@@ -403,6 +403,9 @@ fn a_stage_that_a_rotation_voided_counts_though_another_of_its_share_was_signed(
     harbour.stop("brant", Signal::KILL);
     harbour.ok("rotate --fleet fleet --records records release");
     harbour.at_shore("import fleet/amendments --withdraw");
+    // Brant's last report would keep it listed.
+    ["shore", "auk"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    ["shore", "auk"].iter().for_each(|station| harbour.start(station));
     harbour.at_shore("stage 2 --percent 50 --pin auk");
     harbour.at_shore("rollback 2");
     wait_listed(&harbour, &[2]);
