@@ -29,10 +29,10 @@ A throwaway script ran one upgraded shore beside two on 0.2.0, through releases 
 
 `a_rollout_outlives_the_disks_of_two_shores` then failed: the surviving shore ran for a minute, and never counted as merged. We suspected the count, but the history showed that its entries had never reached the others.
 The rig killed the last member before forcing it. In a trial with etcd alone, a member that was added afterwards lacked the last write in two runs of two, while the forced one had it. After a clean stop they agreed in both runs.
-So the shores had two logs, and the refusal was right. The rig's operator now stops that member as the manual's restart does, and the manual says to refill etcd if the member crashed. The scenario is unchanged.
+So the shores had two logs, and the refusal was right. [16.27](bugs/16.27-an-etcd-that-is-forced-after-a-kill.md) has the fix.
 
 ## What is left
 
 - A shore on 0.2.0 heeds no seal.
 - A refill by the first shore looks like its first filling if it holds no entry that was shared, or only orders that 0.2.0 took.
-- A member on an old disk keeps its ID. If it forms a majority with one that missed an order, only a shore that has run throughout notices.
+- A member on an old disk keeps its ID. If it forms a majority with one that missed an order, only a shore that has that order notices.

@@ -31,9 +31,7 @@ begins its message with "synced nowhere", and then gives the daemon's reason, wh
 
 ## What we left
 
-A shore with two empty places still does not start. Exit code 6 does not settle that: both empty folders sync the order,
-and nothing says that they are mount points. A note beside the config of the mount that each place was on, with the
-charter from a boat, could. We did not build it.
+A shore with two empty places did not start. [341](341-where-shores-disks-are.md) mends that.
 
 One of several shores still enters a manifest before another shore holds the delta, for the reasons in
 [275](275-duties-come-from-the-log.md).

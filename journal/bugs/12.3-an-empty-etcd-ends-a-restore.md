@@ -6,8 +6,6 @@
 
 **Cause.** A complete shared log counted as a boat, though the shore had filled it from its backup.
 
-**Fix.** Such a log counts only if it has no open restore. That ends by [the proof](../303-when-a-restore-has-caught-up.md) from the boats, or by a shore that kept its records.
+**Fix.** Such a log counts only if it has no open restore. That ends by [the proof](../303-when-a-restore-has-caught-up.md) from the boats.
 
-**Tests.** `on_an_empty_log_a_restore_ends_by_a_shore_that_kept_its_records`.
-
-**Cost.** Two shores that kept their records can both enter `caught_up`.
+**Test.** `on_an_empty_log_no_shore_ends_anothers_restore`.

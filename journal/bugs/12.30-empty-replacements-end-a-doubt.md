@@ -6,10 +6,16 @@
 as the manual says. With no boat in range, the shores called themselves current. `export`, `rotate` and `import` gave no
 warning, and every boat went to the factory model.
 
-**Cause.** From reading the code, `cluster/vouching.rs` counts an empty shore among those that have merged their logs,
-and the replacement's wait for boats is then dropped.
+**Cause.** An empty shore counted among those that had merged their logs.
 
-**No fix was attempted.** The doubt should end on the shores' word only if most of them have kept their disks. Otherwise
-it should need the boats' reports, or `vouch`.
+**Fix.** A shore with no past [enters a restore](../340-the-shores-word.md) if it finds the log in doubt. Only the boats
+or `vouch` end that.
 
-**Test.** None yet.
+**Tests.** `shores_that_were_replaced_or_restored_cannot_speak_for_what_the_lost_ones_knew`.
+`one_shore_is_replaced_with_no_trace_in_a_log_that_is_whole` guards the plain case.
+
+**Cost.** If etcd and any shore are lost together, the rollouts are paused and the tokens are suspended.
+
+**What is left.** A refill that [looks like a first filling](../304-a-seal-on-the-shared-log.md) raises no doubt at all.
+The first shore would have to note that it has shared a log, which we did not attempt.
+`even_if_the_first_shore_has_been_off_since_the_fleet_grew` is expected to fail.

@@ -9,8 +9,7 @@ backup. The rollout ran on, and the revoked token worked.
 never been lost.
 
 **Fix.** A shore retracts its restore if the log shows that it [had joined](10.41-a-fleet-forgets-who-has-joined.md)
-before. Otherwise it does so only if no token or rollout came into the log from a disk, and its own disk has none that
-the log lacks.
+before, and the log is [not in doubt](../340-the-shores-word.md).
 
 **Not chosen.** Believing a log that most shores have joined. A stale shore and a new, empty one are a majority.
 

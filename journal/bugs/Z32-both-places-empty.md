@@ -30,8 +30,8 @@ The kills found one more fault, which boats had too: a draft of the charter that
 that disk's log, which must then come from the second place. Shore fetches 600 MB by air before it can build, so a backup is still faster.
 
 **An attempt that failed (V35).** Shore at first also started with both places empty, from a charter in `identity/`. An independent check started it before either disk was mounted. It confirmed a rollback, the disks came, and the version was live again.
-Two empty places and two mount points look the same, so that was undone: a lost rollback is worse than no start. `shore_waits_while_neither_of_its_disks_is_mounted` holds that, and `with_both_places_empty_shore_learns_all_from_a_boat` is expected to fail.
-If an earlier run filled the folder under the second place's mount point, shore does start on that. An order that no boat hears is then hidden once both disks come, as in [K1](K1-shore-loses-both-places.md). `late_disks_hide_a_rollback`, in `verify/open-bugs`, shows that.
+Two empty places and two mount points look the same, so that was undone: a lost rollback is worse than no start.
+Shore still started if an earlier run had filled the folder under the second place's mount point, and could then hide an order. It now [notes where its disks are](../341-where-shores-disks-are.md), which mends both.
 
 **What is also left.** A boat that an older program enrolled, and that lost both places before this program ever ran there. Nothing on it then has the root's key, and no message carries a charter.
 A new message could, with the licence as its proof. That was not built, since one copied file does the same. `even_if_an_older_program_enrolled_it` is expected to fail.

@@ -1,18 +1,21 @@
 //! Looking at a running station.
 
 use std::{
+    fmt,
     io::{self, IsTerminal, Write},
     thread,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
+use driftnet_shore::Unproven;
+use serde::Serialize;
 use serde_json::json;
 
-use super::{ClientArgs, Format, station::NOT_SHORE, terminal::say, timers};
+use super::{ClientArgs, Format, restored::doubt_of, station::NOT_SHORE, terminal::say, timers};
 use crate::{
     control::Client,
-    status::{AuditLog, Boats, Counters, WithTracks},
+    status::{AuditLog, Boats, Counters, StationStatus, WithTracks},
 };
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
@@ -74,17 +77,41 @@ pub enum Part {
     Transfer,
 }
 
+/// A part of shore's state that is shown apart from its status, with the same mark as that.
+#[derive(Serialize)]
+pub struct Marked<T> {
+    #[serde(flatten)]
+    answer: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    may_be_old: Option<Unproven>,
+}
+
+impl<T> Marked<T> {
+    /// The answer must be no older than the status.
+    pub fn by(status: &StationStatus, answer: T) -> Self {
+        Self { answer, may_be_old: status.fleet.as_ref().and_then(doubt_of) }
+    }
+}
+
+impl<T: fmt::Display> fmt::Display for Marked<T> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.answer.fmt(f)?;
+        self.may_be_old.iter().try_for_each(|why| write!(f, "\nThis may be old, because {why}."))
+    }
+}
+
 pub fn look(station: &Client, of_every_track: bool, part: Part, format: Format) -> Result<String> {
     let tracks = if of_every_track { station.every_status()? } else { vec![station.status()?] };
     let report = &tracks[0];
     let fleet = || report.fleet.as_ref().context(NOT_SHORE);
     Ok(match part {
-        Part::Boats => {
-            format.render(json!({ "boats": fleet()?.boats }), Boats(report.overview().context(NOT_SHORE)?))
-        }
+        Part::Boats => format.render(
+            Marked::by(report, json!({ "boats": fleet()?.boats })),
+            Boats(report.overview().context(NOT_SHORE)?),
+        ),
         Part::Audit => {
             let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;
-            format.render(json!({ "audit": log.0 }), log)
+            format.render(Marked::by(report, json!({ "audit": log.0 })), Marked::by(report, log))
         }
         Part::Transfer => {
             format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))

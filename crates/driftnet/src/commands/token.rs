@@ -16,7 +16,7 @@ use utoipa::{
     openapi::{ObjectBuilder, Type},
 };
 
-use super::{ClientArgs, Format, terminal::shown, warn};
+use super::{ClientArgs, Format, status::Marked, terminal::shown, warn};
 use crate::{api::TokenSecret, control::Client};
 
 #[derive(Subcommand)]
@@ -139,7 +139,8 @@ impl NewToken {
     }
 }
 
-pub fn list(shore: &Client) -> Result<Tokens> {
+pub fn list(shore: &Client) -> Result<Marked<Tokens>> {
+    let status = shore.on_track(TrackName::DEFAULT).status()?;
     let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by, is_suspended, .. }| Listed {
         name,
         role,
@@ -147,7 +148,7 @@ pub fn list(shore: &Client) -> Result<Tokens> {
         made_by,
         suspended: is_suspended,
     };
-    Ok(Tokens { tokens: shore.tokens()?.into_iter().map(listed).collect() })
+    Ok(Marked::by(&status, Tokens { tokens: shore.tokens()?.into_iter().map(listed).collect() }))
 }
 
 pub fn revoke(shore: &Client, name: String) -> Result<Revoked> {

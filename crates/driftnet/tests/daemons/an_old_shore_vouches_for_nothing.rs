@@ -79,6 +79,25 @@ fn a_shore_that_has_just_lost_etcd_gives_no_answer_but_a_rollback() {
 }
 
 #[test]
+fn each_part_of_its_state_is_marked() {
+    let coast = Coast::running();
+    let admin = coast.harbour.holder("ana", "admin");
+    coast.harbour.wait_until("no mark is shown", || admin.json("status --audit")["may_be_old"].is_null());
+    coast.signal_etcd(Signal::STOP);
+    for line in ["status --audit", "status --boats", "token list"] {
+        assert_eq!(admin.json(line)["may_be_old"]["because"], "cut_off", "{line}");
+        assert!(admin.ok(line).contains("may be old"), "{line}");
+    }
+    for route in ["audit", "boats", "releases", "tokens"] {
+        assert_eq!(
+            admin.curl(&format!("GET /v1/{route}"), "").1["may_be_old"]["because"],
+            "cut_off",
+            "{route}"
+        );
+    }
+}
+
+#[test]
 fn more_waits_than_a_token_has_room_for_all_hear_of_its_rollback() {
     let coast = Coast::running();
     coast.harbour.publish(2);

@@ -195,6 +195,21 @@ fn shores_that_were_replaced_or_restored_cannot_speak_for_what_the_lost_ones_kne
     }
 }
 
+/// A known limit: with no entry that was shared, its refill looks like the first filling.
+#[test]
+#[should_panic(expected = "it passes for current")]
+fn even_if_the_first_shore_has_been_off_since_the_fleet_grew() {
+    let mut coast = ThreeShores::new();
+    coast.set_reach(FIRST, Reach::Off);
+    coast.order(WEST, hold(600));
+    stop_all(&mut coast);
+    coast.log = SharedLog::default();
+    [WEST, EAST].into_iter().for_each(|shore| coast.shores[shore].lose_disk());
+    ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    coast.wait(20);
+    assert!(coast.view(FIRST).may_be_old.is_some(), "it passes for current");
+}
+
 #[test]
 fn one_shore_is_replaced_with_no_trace_in_a_log_that_is_whole() {
     let mut coast = ThreeShores::new();

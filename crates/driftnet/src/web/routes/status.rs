@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use super::orders::{OfVersion, or_not_found};
 use crate::{
     commands::{
-        status::{self, Part},
+        status::{self, Marked, Part},
         terminal::Format,
         wait::{self, Standing},
     },
@@ -88,7 +88,7 @@ async fn look(holder: Holder, part: Part) -> Result<Response, HttpError> {
     params(OnTrack),
     responses((status = 200, description = "The releases.", body = Releases))
 )]
-pub async fn releases(MayView(holder): MayView) -> Result<Json<Releases>, HttpError> {
+pub async fn releases(MayView(holder): MayView) -> Result<Json<Marked<Releases>>, HttpError> {
     let (shore, ledger) = holder.ask(Lane::Question, |shore| Ok((shore.status()?, shore.outline()?))).await?;
     let digests: BTreeMap<_, _> =
         ledger.releases().iter().map(|it| (it.id().0.to_string(), it.model.index.to_string())).collect();
@@ -103,7 +103,10 @@ pub async fn releases(MayView(holder): MayView) -> Result<Json<Releases>, HttpEr
         staged_percent: it.staged_percent,
         rolled_back: it.rolled_back,
     };
-    Ok(Json(Releases { releases: shore.status.releases.into_iter().map(describe).collect() }))
+    Ok(Json(Marked::by(
+        &shore,
+        Releases { releases: shore.status.releases.iter().cloned().map(describe).collect() },
+    )))
 }
 
 /// How a version's rollout stands, or how it ended. Role: view.

@@ -3,7 +3,10 @@
 use axum::{Json, extract::Path, http::StatusCode};
 
 use crate::{
-    commands::token::{self, Created, NewToken, Revoked, Tokens},
+    commands::{
+        status::Marked,
+        token::{self, Created, NewToken, Revoked, Tokens},
+    },
     control::{Client, Refused},
     web::site::{HttpError, Input, Lane, MayAdminister, Status},
 };
@@ -13,7 +16,7 @@ use crate::{
     get, path = "/v1/tokens", tag = "tokens",
     responses((status = 200, description = "The tokens, without their secrets.", body = Tokens))
 )]
-pub async fn list_tokens(MayAdminister(holder): MayAdminister) -> Result<Json<Tokens>, HttpError> {
+pub async fn list_tokens(MayAdminister(holder): MayAdminister) -> Result<Json<Marked<Tokens>>, HttpError> {
     holder.ask(Lane::Question, token::list).await.map(Json)
 }
 
