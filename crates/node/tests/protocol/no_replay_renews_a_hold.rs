@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use driftnet_node::wire::*;
 use driftnet_release::*;
-use driftnet_store::Lane;
+use driftnet_store::{Kept, Lane, Remembered};
 
+use crate::a_hold_stops_only_moves_forward::offer_second;
+use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
 
 const BOAT: BoatId = BoatId(1);
 
 /// A list that was signed at this `clock`, with the hold that was ordered at `since`, if any.
-fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
+pub fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
     let instructions = hold.into_iter().flat_map(|(since, length_s)| {
         Instruction::for_boats(
             since,
@@ -27,7 +29,7 @@ fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
     }
 }
 
-fn hear(boat: &mut Bench, list: &MissingList) {
+pub fn hear(boat: &mut Bench, list: &MissingList) {
     boat.receive(
         BoatId(3),
         Body::Messages(vec![Message::MissingList(list.sign(&FLEET.rollout_key, &FLEET.trust))]),
@@ -168,4 +170,19 @@ fn with_no_sound_copy_a_boat_holds_itself_until_shore_can_repeat_the_order() {
     let mut alone = damaged();
     alone.pass(610);
     assert_eq!(left_after(&mut alone.restart(), &list(1001, None)), 0, "a restart renewed it");
+}
+
+#[test]
+fn a_confirmed_hold_names_its_version_though_no_other_write_has_ended() {
+    let mut boat = Aboard::on(2);
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    hear(&mut boat.bench, &list(1000, Some((1000, 3600))));
+    assert_eq!(confirmed(&mut boat.bench, &Lane::ALL), Some(1000));
+    std::fs::write(boat.bench.path("measurements"), "").unwrap();
+    boat = boat.restart();
+    let entries = vec![Kept::HeldOn(TrackName::DEFAULT, Version(2), BOAT)];
+    boat.bench.node.handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(1));
 }
