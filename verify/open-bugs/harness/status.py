@@ -34,9 +34,5 @@ def all_have_scores() -> bool:
     return all(boat["report"] and boat["report"]["health"]["score"] for boat in status()["fleet"]["boats"])
 
 
-def is_rolled_back(version: int, at: str = "shore") -> bool:
-    return any(it["version"] == version and it["rolled_back"] for it in status(at)["releases"])
-
-
 def log(station: str) -> str:
     return (TOP / station / "log").read_text(errors="replace")
