@@ -17,6 +17,7 @@ batch is overwritten finds the log put back, and merges again.
 
 **Not chosen.** Comparing the members with each other. A shore may be set to reach only its own.
 
-**Test.** `even_if_etcds_last_member_is_killed_before_it_is_forced`, which CI runs again.
+**Test.** `even_if_etcds_last_member_is_killed_before_it_is_forced`, which CI runs again. It passed, and so did four more runs of its
+scenario with a limit of two minutes.
 
 **Cost.** Two more requests for each batch while the log is in doubt, and each shore then calls one new election.

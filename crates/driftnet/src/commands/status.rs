@@ -107,7 +107,7 @@ pub fn look(station: &Client, of_every_track: bool, part: Part, format: Format) 
     Ok(match part {
         Part::Boats => format.render(
             Marked::by(report, json!({ "boats": fleet()?.boats })),
-            Boats(report.overview().context(NOT_SHORE)?),
+            Marked::by(report, Boats(report.overview().context(NOT_SHORE)?)),
         ),
         Part::Audit => {
             let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;

@@ -123,7 +123,7 @@ fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<W
         }
         _ if !access.is_ready() => Err(HttpError::new(
             StatusCode::SERVICE_UNAVAILABLE,
-            "shore is still starting, or has yet to read its second place or etcd",
+            "shore is still starting, or has not reached etcd or its second place since",
         )),
         _ => {
             let hash = shown.parse::<TokenSecret>().map_err(|_| Denied::UnknownToken)?.hash();
