@@ -18,8 +18,8 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{Content, Record, Release, Stamp, TrackName, Version};
 use driftnet_store::Contents;
 
-pub use self::status::Activity;
 pub(crate) use self::versions::Demand;
+pub use self::{holds::CrewsHold, status::Activity};
 use crate::{
     chunks::ChunkTable,
     install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
@@ -58,6 +58,10 @@ pub(crate) struct Track {
     pub search: Search,
     activator: Activator,
     shore_hold: ShoreHold,
+    shores_hold_is_beginning: bool,
+    /// While the boat is held: the version that ran when the latest hold began. Each hold saves this in the write that
+    /// confirms it.
+    pub hold_began_on: Option<Version>,
     lost_list: lost_list::LostList,
     retries: Retries,
     scrubber: Scrubber,
@@ -112,6 +116,8 @@ impl Track {
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
+            shores_hold_is_beginning: false,
+            hold_began_on: ShoreHold::began_on(&contents.hold),
             lost_list: Default::default(),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
@@ -198,32 +204,39 @@ impl Track {
 
     /// Holds the track for the length of the `lease`. The error names a version that the detector is already being
     /// given.
-    pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
+    pub fn hold(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        lease: Duration,
+    ) -> Result<(), Version> {
         if !lease.is_zero() {
-            self.activator.halt(out, &mut self.installed)?;
+            self.activator.halt(out, ledger, &mut self.installed)?;
         }
         if self.activator.set_crews_hold(now + lease) <= now && !lease.is_zero() {
-            self.begin_hold(now, out);
+            self.begin_hold();
         }
         Ok(())
     }
 
     fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, .. }: &mut Shared) {
-        let Self { shore_hold, activator, installed, reporter: Some(reporter), .. } = self else { return };
+        let Self { shore_hold, reporter: Some(reporter), .. } = self else { return };
         let was_held = shore_hold.ends_at() > link.now;
         let list = router.flood.list_in_force(ledger.trust());
         if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
             reporter.prompts += 1;
         }
-        shore_hold.review(link.now, out, |out| activator.halt(out, installed).is_ok());
-        activator.set_shores_hold(shore_hold.ends_at());
-        if !was_held && shore_hold.ends_at() > link.now {
-            self.begin_hold(link.now, out);
+        // A new hold begins only once any switch that is under way has ended.
+        self.shores_hold_is_beginning = shore_hold.ends_at() > link.now
+            && (!was_held || self.shores_hold_is_beginning && !shore_hold.is_in_force());
+        if self.shores_hold_is_beginning {
+            self.begin_hold();
         }
-    }
-
-    pub fn resume_hold(&mut self, until: Time) {
-        self.activator.set_crews_hold(until);
+        let Self { shore_hold, activator, installed, hold_began_on, .. } = self;
+        shore_hold
+            .review(link.now, out, *hold_began_on, |out| activator.halt(out, ledger, installed).is_ok());
+        activator.set_shores_hold(shore_hold.ends_at());
     }
 
     /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.

@@ -18,6 +18,10 @@ const FAILING: &str = "[detector]\nactivate = 'touch tried; exit 1'\nstop = 'tru
 fn having_kept(configs: &[&str]) -> Harbour {
     let harbour = Harbour::upgradable(&["auk"]);
     harbour.configure("auk", "");
+    keeping(harbour, configs)
+}
+
+fn keeping(harbour: Harbour, configs: &[&str]) -> Harbour {
     let harbour = harbour.launch(&["auk"]);
     for (version, config) in (2..).zip(configs) {
         harbour.publish_config(version, config);
@@ -34,8 +38,7 @@ fn fail_a_trial(harbour: &Harbour, version: u32) {
     harbour.wait_until("it goes back", || harbour.read("auk/log").contains("went_back"));
 }
 
-/// What a start loads under config 3, once this other config is withdrawn.
-fn loaded_without(mut harbour: Harbour, version: u32) -> String {
+fn withdraw(harbour: &Harbour, version: u32) {
     harbour.at_shore("export records --records-only");
     harbour
         .ok(&format!("rotate release --track {CONFIG} --withdraw {version} --fleet fleet --records records"));
@@ -46,6 +49,11 @@ fn loaded_without(mut harbour: Harbour, version: u32) -> String {
     harbour.wait_until("the boat has the rotation", || {
         harbour.status_on("auk", "default")["amendments"] == after
     });
+}
+
+/// What a start loads under config 3, once this other config is withdrawn.
+fn loaded_without(mut harbour: Harbour, version: u32) -> String {
+    withdraw(&harbour, version);
     harbour.wait_on("auk", CONFIG, 3);
     ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
     fs::write(harbour.path("auk/has"), "nothing").unwrap();
@@ -75,6 +83,16 @@ fn a_failed_trial_does_not_save_the_commands_of_a_withdrawn_config() {
 }
 
 #[test]
+fn a_withdrawal_ends_inherited_commands_with_no_restart() {
+    let harbour = having_kept(&[&commands_of("owner"), &commands_of("thief"), NO_COMMANDS]);
+    assert_eq!(harbour.read("auk/has"), "thief 1\n");
+    withdraw(&harbour, 3);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert_eq!(harbour.read("auk/has"), "owner 2\n");
+}
+
+#[test]
 fn a_sisters_data_folder_is_no_reset() {
     let boats = ["auk", "brant"];
     let mut harbour = Harbour::launched(&boats);
@@ -88,5 +106,22 @@ fn a_sisters_data_folder_is_no_reset() {
     harbour.wait_on("auk", "default", 1);
     let slots: Slots = serde_json::from_str(&harbour.read("auk/second/slots.json")).unwrap();
     assert_eq!(slots.kept.len(), 1);
+    harbour.wait_on("auk", CONFIG, 2);
+}
+
+#[test]
+fn a_look_back_keeps_a_good_config_that_the_launcher_has_dropped() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", "[upgrade]\nlook_back_after = '1m'");
+    let mut harbour = keeping(harbour, &[NO_COMMANDS, &commands_of("third"), &commands_of("fourth")]);
+    harbour.at_shore(&format!("rollback 4 --track {CONFIG}"));
+    harbour.wait_on("auk", CONFIG, 3);
+    harbour.stop("shore", Signal::TERM);
+    harbour.wait_on("auk", CONFIG, 1);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    harbour.stop("auk", Signal::TERM);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", CONFIG, 3);
+    harbour.run(&format!("rollback 3 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
     harbour.wait_on("auk", CONFIG, 2);
 }
