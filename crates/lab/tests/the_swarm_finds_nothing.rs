@@ -25,11 +25,13 @@ enum OpenBug {
 }
 
 impl OpenBug {
+    /// Neither bug may grow: the fleet must settle before its story ends, and stay within a quarter over its cap.
     fn explains(self, complaint: &str) -> bool {
-        complaint.starts_with(match self {
-            Self::SettlesLate => "settled_within: ",
-            Self::BreaksTheCap => "radio.share: ",
-        })
+        let figures = Vec::from_iter(complaint.split(' ').filter_map(|word| word.parse::<f64>().ok()));
+        match self {
+            Self::SettlesLate => complaint.starts_with("settled_within: ") && !figures.is_empty(),
+            Self::BreaksTheCap => complaint.starts_with("radio.share: ") && figures[0] < figures[1] * 1.25,
+        }
     }
 }
 
@@ -95,11 +97,15 @@ fn in_its_first_wide_seeds() {
 fn and_a_story_that_is_expected_to_fail_is_excused_nothing_else() {
     let expected = [("7", OpenBug::SettlesLate), ("8", OpenBug::BreaksTheCap)];
     let passes = |story, complaint: &str| {
-        is_as_expected(&expected, story, &["settled_within: never, against 30m".into(), complaint.into()])
+        is_as_expected(&expected, story, &["settled_within: 2000 s, against 30m".into(), complaint.into()])
     };
     assert!(passes("7", "settled_within: 1900 s, against 30m"));
     assert!(!passes("7", "radio.share: 0.4 of one station's air, over 0.3"));
     assert!(!passes("7", "running: 2 of 3 boats end on version 2"));
+    assert!(!passes("7", "settled_within: never, against 30m"));
+    let explains =
+        |used| OpenBug::BreaksTheCap.explains(&format!("radio.share: {used} of the air, over 0.3"));
+    assert!(explains(0.33) && !explains(0.4));
     assert!(!passes("9", "settled_within: 1900 s, against 30m"));
 }
 

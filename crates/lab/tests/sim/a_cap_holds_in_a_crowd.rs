@@ -242,6 +242,14 @@ fn even_as_sixty_canaries_report_beside_a_pull_on_the_slowest_channel() {
 #[test]
 #[should_panic(expected = "a small model took over an hour")]
 fn and_a_small_model_soon_crosses_such_a_fleet() {
-    let is_late = |seed| canaries_and_a_search(seed, "5h").settled_s.expect("it stalled") > 3600.0;
+    let is_late = |seed| canaries_and_a_search(seed, "1h").settled_s.is_none();
     assert!(!any_fails(8, is_late), "a small model took over an hour");
+}
+
+/// The ceiling of that bug.
+#[test]
+fn but_it_seldom_takes_three_hours() {
+    let late = AtomicU32::new(0);
+    let is_late = |seed| canaries_and_a_search(seed, "3h").settled_s.is_none();
+    assert!(!any_fails(8, |seed| is_late(seed) && late.fetch_add(1, Relaxed) >= 3), "it often did");
 }

@@ -201,7 +201,9 @@ fn assert_kept_as_two_schedules_meet(sense: f64) {
         let text =
             format!("{head}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}", events.concat());
         let scenario = Scenario::parse(&text, common::chart(&line)).unwrap();
-        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.5
+        let share = sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap();
+        assert!(share < 0.92, "{share} is more than the spells of two schedules");
+        share > 0.5
     };
     assert!(!any_fails(20, is_over), "over the cap");
 }
@@ -222,7 +224,7 @@ fn a_cap_holds_when_boats_join_on_a_stale_beacon() {
     assert!(!any_fails(40, is_over), "over the cap");
 }
 
-/// An open bug: see journal/bugs/E3-two-schedules.md.
+/// An open bug: see journal/bugs/20.52-two-parts-of-a-fleet-break-the-cap.md.
 #[test]
 #[should_panic(expected = "over the cap")]
 fn a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard() {

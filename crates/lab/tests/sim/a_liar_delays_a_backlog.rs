@@ -15,7 +15,7 @@ fn settles(third_boat: &str, also: &str) -> bool {
     };
     let releases: String = (2..14).map(release).collect();
     let text = format!(
-        "limit = '30m'
+        "limit = '8h'
         fleet = {{ positions = '', model = '600kB' }}
         radio = {{ kind = 'channel', share = 0.2 }}
         expect.settled_within = '20m'
@@ -28,7 +28,9 @@ fn settles(third_boat: &str, also: &str) -> bool {
         ]"
     );
     let scenario = Scenario::parse(&text, common::chart(&[[0.6, 0.0], [1.2, 0.0], [0.7, 0.3]])).unwrap();
-    sim::run(&scenario, Default::default()).unwrap().report.passed()
+    let report = sim::run(&scenario, Default::default()).unwrap().report;
+    assert!(report.settled_s.is_some(), "the backlog never came");
+    report.passed()
 }
 
 #[test]

@@ -21,6 +21,12 @@ fn a_release_crosses_a_channel_that_is_twenty_times_slower() {
     assert_delivered_at("200kbps");
 }
 
+/// The ceiling of the next bug.
+#[test]
+fn or_forty_times() {
+    assert_delivered_at("100kbps");
+}
+
 /// An open bug: see journal/bugs/20.4-a-far-slower-channel-collapses.md.
 #[test]
 #[should_panic(expected = "the delivery stalled")]
