@@ -1,6 +1,6 @@
 # One account for the radio (undone)
 
-**This is not in the program.** It kept the cap, but stalled a whole model on the slowest channel. The code is in commits 22c4e9d5 and d954c8ff.
+**[A second attempt](354-one-account-for-the-radio-again.md) is in the program.** This one kept the cap, but stalled a whole model on the slowest channel. The code is in commits 22c4e9d5 and d954c8ff.
 
 **The problem.** Each class of talk kept to its share, and each pull to its pace, and the cap was broken all the same. We listed the frames in the worst ten seconds of each story.
 

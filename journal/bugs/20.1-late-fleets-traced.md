@@ -15,3 +15,13 @@
 Seed 30139434 settles in time. Seeds 3100003129 and 1000000089 were not traced.
 
 So in none of the seven does the whole transfer stand still. The count is for the fleet, and does not rule out one boat waiting while others gain. Nothing was changed.
+
+## 2,000 more seeds
+
+Of the seeds from 3700000000, two were late, and both are backlogs on capped links. In 3700001314, nine releases of 21 MB in all are recalled one after another under a cap of 0.2. Once the faults end, every three minutes bring 17,000 to 31,000 useful symbols until the backlog is nearly done.
+Seed 3100003129 looks the same. Seed 3700001894 has 28 MB of releases under a cap of 0.5, and was not traced further.
+
+**Seed 50** is no stall. With `DRIFTNET_SHIFT=48`, one of 60 shifts, it settles after 1,795 s. A release sickens some of six boats, and shore calls the stage inconclusive for 27 minutes before it recalls it. The rollback then reaches every boat in under a second.
+That is [the open bug of small fleets](../308-small-fleets-and-what-stays-open.md).
+
+**Test.** Seed 3000000039 is in the swarm's `EXPECTED_TO_FAIL`. Its ceiling is that it must settle before its story ends.

@@ -25,4 +25,4 @@ and 95,000 messages, during 57 probes that all failed. Its neighbours heard unde
 **No fix was attempted.** Pulls, probes, the floor and gossip all add to the load, so a station would have to learn the true rate and scale every share by it, in a way that a liar
 cannot use to slow the fleet.
 
-**Test.** `and_one_that_is_two_hundred_times_slower` is expected to fail.
+**Test.** `and_one_that_is_two_hundred_times_slower` is expected to fail, and `or_forty_times` is its ceiling.

@@ -51,3 +51,5 @@ It does now. With `--withdraw-forgotten` the rotation keeps what it should (`nor
 - *Forgotten releases.* Two fleets that differ only in a release which the boat has forgotten give the same export.
 - *Standing by* is not proved, and both attempts failed. One more was not built: lists could bear shore's own signature too, which this thief lacks. Boats would have to check it, or their reports would still name the thief's lists. That is a new kind of list for every station.
 - *The digest* is not proved either, and its fix was dropped, for the reason above. It only delays.
+
+The digest has since been mended, and its two tests replaced: see [17.51](17.51-stages-hide-a-rollback-from-a-digest.md).
