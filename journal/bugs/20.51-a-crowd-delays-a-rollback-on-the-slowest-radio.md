@@ -10,10 +10,10 @@
 
 | Variant | Over 10 s | Over a minute | Worst |
 |---|--:|--:|--:|
-| Before | 24 of 40 | 12 | 161 s |
-| **By lot** | **27 of 60** | **1** | **68 s** |
-| Each boat that hears a different digest sends halfway | 37 of 60 | 20 | over 380 s |
-| Both | 27 of 60 | 11 | 208 s |
+| Before | 23 of 40 | 12 | 161 s |
+| **By lot** | **24 of 60** | **1** | **68 s** |
+| Each boat that hears a different digest sends halfway | 38 of 60 | 20 | over 380 s |
+| Both | 24 of 60 | 11 | 208 s |
 
 In the last two, one stale digest set off the whole crowd, which spoilt the relay again. Other runs by lot took up to 288 s, when the relay's lot failed in every gap.
 
