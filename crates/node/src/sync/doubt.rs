@@ -66,13 +66,16 @@ impl Doubt {
     }
 
     /// Takes in the hash of a neighbour's rollbacks. Returns whether it shows a difference that its digest does not.
-    pub fn reveals_a_rollback(&mut self, link: &Link, sender: BoatId, hash: u64) -> bool {
-        let is_hidden = !self.own_hashes.contains(&hash)
-            && link.neighbours.get(sender).is_some_and(|it| !self.differs(it));
-        if is_hidden {
+    pub fn reveals_a_rollback(&mut self, link: &Link, ledgers: &Ledgers, sender: BoatId, hash: u64) -> bool {
+        let Some(neighbour) = link.neighbours.get(sender).filter(|it| !self.differs(it)) else {
+            return false;
+        };
+        if !self.own_hashes.contains(&hash) {
             self.hidden_until = link.now + timers::DOUBT_TIMEOUT;
+            return true;
         }
-        is_hidden
+        // With one of this station's earlier hashes, it is the neighbour that lacks a rollback.
+        Digest(neighbour.digest) == ledgers.digest() && hash != rollbacks::hash(ledgers)
     }
 
     pub fn any_differs_lately(&self, link: &Link) -> bool {

@@ -179,7 +179,7 @@ impl Gossip {
         }
         match message {
             Message::Hello(digest) if *digest != ledgers.digest() => self.heard_a_difference(link),
-            &Message::RollbackHash(hash) if self.doubt.reveals_a_rollback(link, sender, hash) => {
+            &Message::RollbackHash(hash) if self.doubt.reveals_a_rollback(link, ledgers, sender, hash) => {
                 self.heard_a_difference(link)
             }
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
@@ -421,7 +421,11 @@ impl Gossip {
         let is_bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
         let mut hello = vec![Message::Hello(ledgers.digest())];
         hello.extend(greetings.filter(|_| !is_bare));
-        let hello = rollbacks::with_hash(ledgers, hello, |hello| self.in_hellos.fill(link, ledgers, hello));
+        let mut hello =
+            rollbacks::with_hash(ledgers, hello, |hello| self.in_hellos.fill(link, ledgers, hello));
+        if inventory::is_level(link, ledgers) && !self.in_hellos.is_a_turn() {
+            hello.retain(|message| !matches!(message, Message::RollbackHash(_)));
+        }
         link.send(Class::Hello, None, &hello);
         if let Some(piece) = self.in_hellos.amendment_piece(link, ledgers) {
             link.send(Class::Hello, None, &[piece]);

@@ -59,6 +59,11 @@ impl InHellos {
         }
     }
 
+    /// Whether the hello that was last filled is one of those that say more, even where the others say little.
+    pub fn is_a_turn(&self) -> bool {
+        self.hellos == 0
+    }
+
     /// The tracks take turns only if there is no room for all.
     fn add_summaries(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
         let all: Vec<_> = ledgers.iter().filter_map(Ledger::summary).collect();
