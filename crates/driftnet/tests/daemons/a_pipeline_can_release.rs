@@ -177,3 +177,68 @@ fn a_rule_outlasts_the_next_order_before_any_stage_has_it() {
     let (_, result) = rollout(&harbour, "2 --stages 50,100 --gate");
     assert_eq!(result["rollout"]["plan"]["watch"]["metrics"][0]["name"], "lag", "{result}");
 }
+
+#[test]
+fn an_order_changes_only_the_settings_that_it_names() {
+    let harbour = Harbour::running(&["auk", "brant", "coot"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 30 --pin auk");
+    let plan = |options: &str| rollout(&harbour, &format!("2 {options}")).1["rollout"]["plan"].clone();
+    let mut wanted = plan("--stages 30,60,100 --gate --exclude brant --hold-back 10 --hold-back-for 2h");
+    assert_eq!(wanted["picks"]["pin"][0], "auk");
+    wanted["watch"]["soak_s"] = 60.into();
+    assert_eq!(plan("--soak 1m"), wanted);
+    (wanted["gate"], wanted["picks"]["exclude"]) = (false.into(), serde_json::json!([]));
+    assert_eq!(plan("--gate=false --exclude brant:off"), wanted);
+    harbour.refused("rollout 2 --pin awk:off --config shore/driftnet.toml", &["no boat is named"]);
+    harbour.refused("rollout 2 --pin coot --exclude coot --config shore/driftnet.toml", &["both"]);
+}
+
+#[test]
+fn a_rollout_that_promote_completed_does_not_pass_for_healthy() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nhealth = 'cat fog || echo 0.95'\nhealth_every = '1s'");
+    harbour.start_all();
+    harbour.publish(2);
+    assert_eq!(rollout(&harbour, "2 --stages 100 --soak 20s --wait --timeout 4m").0, 0);
+    std::fs::write(harbour.path("auk/fog"), "0.2").unwrap();
+    harbour
+        .wait_until("it is stuck", || harbour.status("shore")["fleet"]["trial"]["finding"]["alert"] == true);
+    harbour.at_shore("rollout 2 --stages 100");
+    let (code, result) = rollout(&harbour, "2 promote --wait");
+    assert!(code == 9 && result["outcome"] == "promoted", "{result}");
+    assert_eq!(harbour.status("shore")["fleet"]["history"]["promoted"][0], 2);
+}
+
+#[test]
+fn a_wait_sees_that_its_plan_is_replaced_after_its_beginning_was_archived() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| rollout(&harbour, "2 --stages 50,100 --gate --wait --timeout 30m").0);
+        harbour.wait_until("it has begun", || !harbour.status("shore")["fleet"]["rollout"].is_null());
+        for _ in 0..1020 {
+            harbour.at_shore("hold 0s auk --timeout 0s");
+        }
+        harbour.wait_until("that is archived", || {
+            !harbour.at_shore("status --audit --json").contains("\"began\"")
+        });
+        harbour.at_shore("rollout 2 --stages 50");
+        harbour.wait_until("the wait ends", || waiting.is_finished());
+        assert_eq!(waiting.join().unwrap(), 5);
+    });
+}
+
+#[test]
+fn a_rollout_with_no_canaries_is_questioned_even_if_shore_signs_it_at_once() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    let warnings =
+        |version| harbour.warnings(&format!("rollout {version} --stages 100 --config shore/driftnet.toml"));
+    harbour.publish(3);
+    // The second order finds the stage signed, however the first was timed.
+    (0..2).for_each(|_| assert!(warnings(3).contains("no canaries")));
+    harbour.publish(4);
+    harbour.at_shore("stage 4 --percent 50");
+    assert!(!warnings(4).contains("no canaries"));
+}

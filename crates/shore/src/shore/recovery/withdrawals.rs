@@ -6,12 +6,9 @@ use driftnet_node::Ledger;
 use driftnet_release::{Content, Epoch, Record, Release, Verified, Version};
 
 use crate::{
-    log::{AuditAction, Author},
-    shore::Shore,
+    log::AuditAction,
+    shore::{Shore, reverts::withdrawn_versions},
 };
-
-/// A rotation names what it withdraws only by a hash, so shore tries this many numbers on either side of its newest.
-const MOST_UNSEEN: u32 = 64;
 
 impl Shore {
     /// Call only while nothing is being saved. Returns whether any withdrawal was logged.
@@ -28,7 +25,7 @@ impl Shore {
             (facts.exposure?.next_amendment? <= rotation && !is_kept(version)).then_some(version)
         });
         let (mut withdrawn, by) = (BTreeSet::from_iter(withdrawn), releases.author_of_amendment(rotation));
-        if by == Author::Elsewhere && self.state.branches.awaits_catching_up() {
+        if self.state.branches.awaits_catching_up() {
             withdrawn.extend(self.withdrawn_unseen());
         }
         withdrawn.iter().for_each(|&version| self.audit(version, AuditAction::Withdrawn { by }, None));
@@ -41,14 +38,7 @@ impl Shore {
         let (ledger, entered) =
             (self.node.ledger_of(self.track), &self.state.track(self.track).exposures.recalled);
         let staged = ledger.on_trial().map_or(Version::FACTORY, |(release, _)| release.version);
-        let numbers = (staged.0..=self.newest_version().0.saturating_add(MOST_UNSEEN))
-            .rev()
-            .take(2 * MOST_UNSEEN as usize);
-        numbers.map(Version).filter(move |&it| {
-            !entered.contains(&it)
-                && ledger.release(it).is_none()
-                && ledger.trust().has_withdrawn(ledger.track(), it)
-        })
+        withdrawn_versions(ledger).filter(move |it| *it > staged && !entered.contains(it))
     }
 
     /// Whether this release has only taken the number of the one that the rollout was begun for.
