@@ -6,7 +6,7 @@
 
 **Cause.** Only its pending `check` kept that version, and the daemon gave the `check` up as it ended for the trial.
 
-**Fix.** A daemon that is ending clears away none of its own programs or configs.
+**Fix.** The version whose `check` was pending stays until the daemon has ended. A first fix spared only the tracks that were known at the start to be the daemon's own, and so missed one that was declared later.
 
 **Test.** `newer_configs_do_not_clear_away_the_one_that_is_about_to_be_tried`.
 

@@ -62,6 +62,8 @@ pub(crate) struct Track {
     /// The version on which a hold began in this run, or the crew's in an earlier one.
     hold_began_on: Option<Version>,
     lost_list: lost_list::LostList,
+    /// The daemon may be ending so that the launcher can try this version, which must therefore stay.
+    pending_at_end: Option<Release>,
     retries: Retries,
     scrubber: Scrubber,
     /// Only at shore.
@@ -118,6 +120,7 @@ impl Track {
             shores_hold_is_beginning: false,
             hold_began_on: None,
             lost_list: Default::default(),
+            pending_at_end: None,
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
@@ -267,6 +270,7 @@ impl Track {
     }
 
     pub fn end(&mut self, now: Time) {
+        self.pending_at_end = self.pending_at_end.take().or(self.activator.pending().cloned());
         self.activator.end(now);
         self.monitor.iter_mut().for_each(Monitor::end);
     }

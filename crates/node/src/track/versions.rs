@@ -102,9 +102,8 @@ impl Track {
         let mut plan = builder.plan(out, installed, &inputs, goals);
         search
             .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
-        // A daemon may be ending so that the launcher can start any one of its own versions.
-        if activator.lets_versions_go() && !(self.is_the_daemons_own && activator.is_ending()) {
-            plan.ingredients.splice(..0, activator.pending().cloned());
+        if activator.lets_versions_go() {
+            plan.ingredients.splice(..0, activator.pending().or(self.pending_at_end.as_ref()).cloned());
             plan.ingredients.extend(activator.unconfirmed(installed));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
             installed.clear_out(out, ledger, &in_use, &plan.ingredients);

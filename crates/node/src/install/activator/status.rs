@@ -85,10 +85,6 @@ impl Activator {
         self.change.as_ref().is_some_and(|change| matches!(change.step, Step::Activate { .. } | Step::Mark))
     }
 
-    pub fn is_ending(&self) -> bool {
-        self.ending.is_some()
-    }
-
     pub fn is_changing(&self) -> bool {
         self.change.is_some()
     }
