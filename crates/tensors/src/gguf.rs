@@ -15,6 +15,10 @@ const MAX_NAME: u64 = 65_535;
 const MAX_AXES: u32 = 8;
 const MAX_NESTING: u32 = 8;
 
+const Q8_1: u32 = 9;
+/// Python's library gives a block of Q8_1 so many bytes, which is four more than ggml does.
+const WIDE_Q8_1: u64 = 40;
+
 const UINT32: u32 = 4;
 const STRING: u32 = 8;
 const ARRAY: u32 = 9;
@@ -32,11 +36,16 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
     let entries = (0..count).map(|_| header.entry()).collect::<Parsed<Vec<_>>>()?;
     let data =
         header.reader.stream_position()?.checked_next_multiple_of(alignment).ok_or("its alignment is 0")?;
+    let last = entries.iter().map(|entry| entry.offset).max();
     let tensor = |Entry { name, shape, kind, offset }| {
-        let (element, numbers, bytes) = block_of(kind);
+        let (mut element, numbers, bytes) = block_of(kind);
+        let blocks = shape.iter().copied().fold(1, u64::saturating_mul) / numbers;
+        let (start, mut len) = (data.saturating_add(offset), blocks.saturating_mul(bytes as u64));
+        let padded_end = start.saturating_add(len).checked_next_multiple_of(alignment).unwrap_or(u64::MAX);
+        if kind == Q8_1 && Some(offset) == last && padded_end < file.end - file.start {
+            (element, len) = (Kind::BYTES, blocks.saturating_mul(WIDE_Q8_1));
+        }
         let element = element.big_endian_if(header.is_big_endian);
-        let len = (shape.iter().copied().fold(1, u64::saturating_mul) / numbers).saturating_mul(bytes as u64);
-        let start = data.saturating_add(offset);
         Tensor::new(&name, element, shape.into_iter().rev(), file, start..start.saturating_add(len))
     };
     entries.into_iter().map(tensor).collect()

@@ -1,10 +1,11 @@
-//! Formats whose tensors are not read, but which say where they end. Each is known by its first bytes.
+//! Formats whose tensors are not read, but which say where they end. Each is known by its signature.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
+use bytes::Buf;
 use driftnet_release::ModelSource;
 
-use crate::{Parsed, tflite};
+use crate::{Parsed, reader::read_up_to, tflite};
 
 /// `head` is the start of the file at `place`.
 pub fn ensure_whole(model: &dyn ModelSource, place: &Range<u64>, head: &[u8]) -> Parsed<()> {
@@ -14,33 +15,55 @@ pub fn ensure_whole(model: &dyn ModelSource, place: &Range<u64>, head: &[u8]) ->
     if head.get(4..8) == Some(b"TFL3") {
         return tflite::ensure_whole(model, place);
     }
-    let (stated, held) = (hdf5_length(head).unwrap_or(0), place.end - place.start);
+    let (stated, held) = (hdf5_end(model, place)?, place.end - place.start);
     if held < stated { Err(format!("it is cut short by {} bytes", stated - held).into()) } else { Ok(()) }
 }
 
 /// PyTorch, Keras and NumPy save zip archives. One that is whole ends in a record of 22 bytes, and perhaps a comment.
+///
+/// An archive inside it has such a record too, but only the file's own gives the place of a directory in the file.
 fn ensure_zip_ends(model: &dyn ModelSource, place: &Range<u64>) -> Parsed<()> {
     const RECORD_SIZE: usize = 22;
-    let most = RECORD_SIZE as u64 + u64::from(u16::MAX);
+    /// In the form for large archives, this comes before the record, and points to a wider one.
+    const LOCATOR_SIZE: usize = 20;
+    let most = (LOCATOR_SIZE + RECORD_SIZE) as u64 + u64::from(u16::MAX);
     let tail = model.read(place.start.max(place.end.saturating_sub(most))..place.end)?;
-    let is_end = |(at, record): (usize, &[u8])| {
-        let comment = usize::from(u16::from_le_bytes([record[20], record[21]]));
-        record.starts_with(b"PK\x05\x06") && at + RECORD_SIZE + comment <= tail.len()
-    };
-    match tail.windows(RECORD_SIZE).enumerate().any(is_end) {
-        true => Ok(()),
-        false => Err("it is a zip archive that is cut short".into()),
+    for (at, record) in tail.windows(RECORD_SIZE).enumerate() {
+        let comment = usize::from((&record[20..]).get_u16_le());
+        if !record.starts_with(b"PK\x05\x06") || at + RECORD_SIZE + comment > tail.len() {
+            continue;
+        }
+        let (target, signature) = match tail[..at].last_chunk::<LOCATOR_SIZE>() {
+            Some(locator @ [b'P', b'K', 6, 7, ..]) => ((&locator[8..]).get_u64_le(), b"PK\x06\x06"),
+            _ => ((&record[16..]).get_u32_le().into(), b"PK\x01\x02"),
+        };
+        if read_up_to(model, place, target, 4)?.starts_with(signature) {
+            return Ok(());
+        }
     }
+    Err("it is a zip archive that is cut short".into())
 }
 
-/// Keras saves HDF5 files, whose superblock has the address of their end. Only addresses of eight bytes are read.
-fn hdf5_length(head: &[u8]) -> Option<u64> {
-    let (width_at, end_at) = match head.strip_prefix(b"\x89HDF\r\n\x1a\n")?.first()? {
-        0 => (13, 40),
-        1 => (13, 44),
-        2 | 3 => (9, 28),
+/// Keras saves HDF5 files, whose superblock says where they end. It comes first, or after a user block whose size is a
+/// power of two from 512. Returns 0 for any other file.
+fn hdf5_end(model: &dyn ModelSource, place: &Range<u64>) -> Parsed<u64> {
+    let starts = iter::once(0).chain((9..64).map(|power| 1 << power));
+    for start in starts.take_while(|&start| start < place.end - place.start) {
+        if let Some(len) = hdf5_length(&read_up_to(model, place, start, 64)?) {
+            return Ok(start.saturating_add(len));
+        }
+    }
+    Ok(0)
+}
+
+/// The bytes from the superblock to the end. Only addresses of eight bytes are read.
+fn hdf5_length(superblock: &[u8]) -> Option<u64> {
+    let (width_at, base_at) = match superblock.strip_prefix(b"\x89HDF\r\n\x1a\n")?.first()? {
+        0 => (13, 24),
+        1 => (13, 28),
+        2 | 3 => (9, 12),
         _ => return None,
     };
-    let end = u64::from_le_bytes(*head.get(end_at..)?.first_chunk()?);
-    (head[width_at] == 8).then_some(end)
+    let address = |at: usize| superblock.get(at..)?.try_get_u64_le().ok();
+    address(base_at + 16)?.checked_sub(address(base_at)?).filter(|_| superblock[width_at] == 8)
 }

@@ -136,15 +136,14 @@ fn parse_all(model: &dyn ModelSource) -> Found {
     found
 }
 
-/// A file that is not named like a known format has no tensors.
+/// PyTorch's files go by many names, and so are known by their first bytes.
 fn parse(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<Contents> {
     let tensors = match extension(path).as_str() {
         "onnx" => return onnx::contents(model, path, place),
         "safetensors" => return safetensors::contents(model, place),
-        "bin" | "ckpt" | "pt" | "pth" => torch::tensors(model, place)?,
         "gguf" => gguf::tensors(model, place)?,
         "npy" => npy::tensors(model, place)?,
-        _ => Vec::new(),
+        _ => torch::tensors(model, place)?,
     };
     Ok(Contents { tensors, note: None })
 }

@@ -5,7 +5,14 @@ use std::{
     ops::Range,
 };
 
+use bytes::Bytes;
 use driftnet_release::ModelSource;
+
+/// The `len` bytes at `offset` in `file`, or as many of them as it has.
+pub fn read_up_to(model: &dyn ModelSource, file: &Range<u64>, offset: u64, len: u64) -> io::Result<Bytes> {
+    let start = file.start.saturating_add(offset).min(file.end);
+    model.read(start..start.saturating_add(len).min(file.end))
+}
 
 pub struct FileReader<'a> {
     model: &'a dyn ModelSource,

@@ -40,8 +40,8 @@ fn onnx(data_type: u8, data: &[u8]) -> Vec<u8> {
 
 #[test]
 fn a_file_is_sound_at_its_own_length_and_no_other() {
-    let zip = [&b"PK\x03\x04 entries PK\x05\x06"[..], &[0; 18]].concat();
-    for (name, whole) in [("m.onnx", INLINE), ("M.SafeTensors", SAFETENSORS), ("m.pt", &zip)] {
+    let zip = include_bytes!("models/forms/state.pt");
+    for (name, whole) in [("m.onnx", INLINE), ("M.SafeTensors", SAFETENSORS), ("m.pt", zip)] {
         assert_eq!(defects(&[(name, whole)]), "");
         for len in (4..whole.len()).chain([0]) {
             assert!(defects(&[(name, &whole[..len])]).contains(name), "{name} cut to {len}");
@@ -175,6 +175,32 @@ fn a_file_of_any_kind_is_sound_until_it_is_cut() {
         missed.extend(unseen.map(|len| (name, len)));
     }
     assert_eq!(missed, []);
+}
+
+#[test]
+fn an_hdf5_file_is_seen_to_be_cut_behind_a_user_block() {
+    let old = &include_bytes!("models/kinds/user-block-512.h5")[..];
+    for (start, whole) in [(512, old), (1024, include_bytes!("models/kinds/user-block-1024.h5"))] {
+        // HDF5 finds its data even if the user block has since been removed or enlarged.
+        for moved in [0, start, 4096] {
+            let whole = [&vec![0; moved], &whole[start..]].concat();
+            let passes = |&len: &usize| defects(&[("m.h5", &whole[..len])]).is_empty();
+            assert_eq!((moved + 48..=whole.len()).find(passes), Some(whole.len()), "{start} to {moved}");
+        }
+    }
+}
+
+#[test]
+fn q8_1_is_sound_in_blocks_of_36_or_40_bytes_and_at_no_other_length() {
+    let wide = include_bytes!("models/kinds/wide-Q8_1.gguf");
+    let sound = (23..=wide.len()).filter(|&len| defects(&[("m.gguf", &wide[..len])]).is_empty());
+    assert_eq!(Vec::from_iter(sound), [wide.len() - 24 * 4, wide.len()]);
+}
+
+#[test]
+fn a_zip_archive_is_sound_with_bytes_after_it() {
+    let padded = [&include_bytes!("models/kinds/sound-export.pt2")[..], &[0; 100]].concat();
+    assert_eq!(defects(&[("m.pt2", &padded)]), "");
 }
 
 #[test]

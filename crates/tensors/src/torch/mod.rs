@@ -2,15 +2,15 @@
 //!
 //! Since PyTorch 1.6 these are the entries of a zip archive. Before that, they lay end to end.
 
+mod archive;
 mod pickle;
 
 use std::{collections::BTreeMap, error::Error, ops::Range};
 
 use driftnet_release::ModelSource;
-use zip::{CompressionMethod, ZipArchive};
 
 use self::pickle::{Described, Scan};
-use crate::{Parsed, Tensor, Unknown, float::Float, kind::Kind, reader::FileReader};
+use crate::{Parsed, Tensor, Unknown, float::Float, kind::Kind, reader::read_up_to};
 
 /// A pickle has about 100 bytes for each tensor.
 const MAX_PICKLE_SIZE: u64 = 16 << 20;
@@ -20,15 +20,11 @@ const OLD_MAGIC: &[u8] = b"\x8a\x0a\x6c\xfc\x9c\x46\xf9\x20\x6a\xa8\x50\x19";
 
 const MAX_BEFORE_MAGIC: usize = 11;
 
-/// The place of each storage in its file, by key.
-type Storages = BTreeMap<String, Range<u64>>;
-
-/// Other programs use the same endings, so a file that PyTorch did not write has no tensors and is no error.
+/// A file that PyTorch did not write has no tensors, and is no error.
 pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
-    let head =
-        model.read(file.start..file.end.min(file.start + (MAX_BEFORE_MAGIC + OLD_MAGIC.len()) as u64))?;
+    let head = read_up_to(model, file, 0, (MAX_BEFORE_MAGIC + OLD_MAGIC.len()) as u64)?;
     match &head[..] {
-        [b'P', b'K', 3, 4, ..] => in_archive(model, file).map_err(unknown),
+        [b'P', b'K', 3, 4, ..] => archive::tensors(model, file).map_err(unknown),
         [0x80, _, 0x95, _, _, _, _, _, _, _, _, rest @ ..] | [0x80, _, rest @ ..]
             if rest.starts_with(OLD_MAGIC) =>
         {
@@ -42,41 +38,6 @@ fn unknown(error: Box<dyn Error>) -> Box<dyn Error> {
     Unknown(error.to_string()).into()
 }
 
-/// Each pickle has a folder of storages with its name. A frozen TorchScript module has its weights in `constants`.
-fn in_archive(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
-    let mut archive = ZipArchive::new(FileReader::buffered(model, file))?;
-    let read = |place: Range<u64>| model.read(file.start + place.start..file.start + place.end);
-    let (mut pickles, mut storages, mut is_big_endian) =
-        ([None, None], [Storages::new(), Storages::new()], false);
-    for number in 0..archive.len() {
-        let entry = archive.by_index_raw(number)?;
-        let start = entry.data_start().ok_or("an entry of its archive has no place")?;
-        let place = start..start.saturating_add(entry.size());
-        let is_readable =
-            entry.compression() == CompressionMethod::Stored && place.end <= file.end - file.start;
-        match String::from_utf8_lossy(entry.name_raw()).split('/').collect::<Vec<_>>()[..] {
-            [_, name @ ("data.pkl" | "constants.pkl")] if is_readable && entry.size() <= MAX_PICKLE_SIZE => {
-                pickles[usize::from(name != "data.pkl")] = Some(place);
-            }
-            [_, "data.pkl"] => return Err("its pickle is compressed, or too large".into()),
-            [_, name @ ("data" | "constants"), key] if is_readable => {
-                storages[usize::from(name != "data")].insert(key.to_owned(), place);
-            }
-            [_, "byteorder"] if is_readable && entry.size() == 3 => is_big_endian = read(place)? == "big",
-            _ => {}
-        }
-    }
-    let mut tensors = Vec::new();
-    for (pickle, storages) in pickles.into_iter().zip(storages) {
-        let Some(pickle) = pickle.map(read).transpose()? else { continue };
-        for tensor in Scan::of(&mut &pickle[..])?.tensors {
-            tensors.extend(locate(&tensor, &storages, file).transpose()?);
-        }
-    }
-    tensors.iter_mut().for_each(|tensor| tensor.kind = tensor.kind.big_endian_if(is_big_endian));
-    Ok(tensors)
-}
-
 /// Five pickles come first, of which the fourth is the model. Each storage then follows its length, in order of key.
 fn end_to_end(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
     let (head, size) =
@@ -84,7 +45,7 @@ fn end_to_end(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>>
     let mut rest = &head[..];
     let scans = (0..5).map(|_| Scan::of(&mut rest)).collect::<Parsed<Vec<_>>>();
     let scan = if size > MAX_PICKLE_SIZE { scans.map_err(unknown) } else { scans }?.swap_remove(3);
-    let (mut end, mut storages) = ((head.len() - rest.len()) as u64, Storages::new());
+    let (mut end, mut storages) = ((head.len() - rest.len()) as u64, BTreeMap::new());
     for (key, storage) in
         scan.storages.iter().map(|storage| (storage.key, storage)).collect::<BTreeMap<_, _>>()
     {
@@ -92,12 +53,12 @@ fn end_to_end(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>>
             kind(storage.class).ok_or_else(|| Unknown("a storage is of a class that is not known".into()))?;
         let start = end.saturating_add(8);
         end = start.saturating_add(storage.count.saturating_mul(kind.bytes()));
-        storages.insert(key.to_owned(), start..end);
+        storages.insert(key, start..end);
     }
     if end > size {
         return Err(format!("it is cut short by {} bytes", end - size).into());
     }
-    let tensors = scan.tensors.iter().filter_map(|it| locate(it, &storages, file));
+    let tensors = scan.tensors.iter().filter_map(|it| locate(it, storages.get(&it.storage)?, file));
     tensors.collect::<Parsed<_>>().map_err(unknown)
 }
 
@@ -124,8 +85,8 @@ fn kind(name: &str) -> Option<Kind> {
 }
 
 /// A tensor's axes are taken in the order in which they are stored. One that skips numbers stands for its whole storage.
-fn locate(tensor: &Described, storages: &Storages, file: &Range<u64>) -> Option<Parsed<Tensor>> {
-    let (storage, element) = (storages.get(tensor.storage.key)?, kind(tensor.element)?);
+fn locate(tensor: &Described, storage: &Range<u64>, file: &Range<u64>) -> Option<Parsed<Tensor>> {
+    let element = kind(tensor.element)?;
     let mut axes: Vec<_> = tensor.axes.iter().filter(|axis| axis.len != 1).collect();
     axes.sort_by_key(|axis| axis.stride);
     let dense = axes

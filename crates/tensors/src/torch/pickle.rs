@@ -3,7 +3,7 @@
 //! A pickle is a program for a stack machine. This keeps track of the stack, but imports nothing and calls nothing. It
 //! recognises the calls by which PyTorch rebuilds a tensor, and takes the result of every other to be an unknown value.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use crate::{Parsed, Unknown};
 
@@ -11,11 +11,27 @@ use crate::{Parsed, Unknown};
 const MAX_AXES: usize = 16;
 const MAX_NAME: usize = 512;
 
+/// `torch.package` numbers its storages, and every other form names them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key<'a> {
+    Name(&'a str),
+    Number(u64),
+}
+
+impl fmt::Display for Key<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Name(name) => name.fmt(f),
+            Self::Number(number) => number.fmt(f),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Storage<'a> {
     /// A name such as `FloatStorage`.
     pub class: &'a str,
-    pub key: &'a str,
+    pub key: Key<'a>,
     pub count: u64,
 }
 
@@ -27,7 +43,7 @@ pub struct Axis {
 pub struct Described<'a> {
     /// The tensor's key in the first dictionary that holds it.
     pub name: &'a str,
-    pub storage: Storage<'a>,
+    pub storage: Key<'a>,
     /// Its storage's class, or else a name such as `float8_e5m2` for a type that has no class of storage.
     pub element: &'a str,
     pub offset: u64,
@@ -184,17 +200,29 @@ impl<'a> Scan<'a> {
     }
 
     fn storage(&mut self, id: Value) -> Option<Value<'a>> {
-        let [Value::Text("storage"), Value::Global(class), Value::Text(key), _, Value::Integer(count), ..] =
+        let [Value::Text("storage"), Value::Global(class), key, _, Value::Integer(count), ..] =
             *self.items(id)?
         else {
             return None;
         };
-        self.storages.push(Storage { class, key: key.get(..key.len().min(MAX_NAME))?, count });
+        let key = match key {
+            Value::Text(name) => Key::Name(name.get(..name.len().min(MAX_NAME))?),
+            Value::Integer(number) => Key::Number(number),
+            _ => return None,
+        };
+        self.storages.push(Storage { class, key, count });
         Some(Value::Storage(self.storages.len() - 1))
     }
 
     /// The tensor that a call would return.
-    fn tensor(&mut self, function: Value, arguments: Value) -> Option<Value<'a>> {
+    fn tensor(&mut self, function: Value<'a>, arguments: Value<'a>) -> Option<Value<'a>> {
+        // A tensor that has attributes, or is of a subclass, wraps the usual call in another.
+        let (function, arguments) = match (function, self.items(arguments)?) {
+            (Value::Global("_rebuild_from_type" | "_rebuild_from_type_v2"), &[inner, _, arguments, _]) => {
+                (inner, arguments)
+            }
+            _ => (function, arguments),
+        };
         let Value::Global(function) = function else { return None };
         match (function.strip_prefix("_rebuild_")?, self.items(arguments)?) {
             ("parameter" | "parameter_with_state", &[tensor, ..]) => Some(tensor),
@@ -215,7 +243,7 @@ impl<'a> Scan<'a> {
                     ("tensor_v3", &[_, _, Value::Global(element), ..]) => element,
                     _ => storage.class,
                 };
-                self.tensors.push(Described { name: "", storage, element, offset, axes });
+                self.tensors.push(Described { name: "", storage: storage.key, element, offset, axes });
                 Some(Value::Tensor(self.tensors.len() - 1))
             }
             _ => None,
