@@ -148,7 +148,7 @@ class Record(Events):
 
     def can_rebuild(self, boat: str, version: int, t: float) -> bool:
         """Whether, by its last answer, it had every delta from the factory version to this one, and none
-        was hurt."""
+        was hurt, or has since had to make room for newer ones."""
         views = [
             v for v in self.views[boat] if v.via == "status" and v.end < t and self.on_disk(boat, v.t, t)
         ]
@@ -158,6 +158,10 @@ class Record(Events):
             if not release or release["held_bytes"] < release["delta_bytes"] or release["rolled_back"]:
                 return False
             if any(file.startswith(f"chunks/{version}-") for file in damage):
+                return False
+            newer = {it for it in views[-1].releases if it > version}
+            heard = [e.line["version"] for e in self.logged(boat, "heard_release") if views[-1].t < e.t < t]
+            if len(newer) < self.work["deltas"] <= len(newer.union(it for it in heard if it > version)):
                 return False
             version = release["base"]
         return bool(views)

@@ -215,6 +215,16 @@ class Checks(unittest.TestCase):
             r.all["request"] = [Event(t=t, end=t, at=at, token="view", request="GET /v1/status", code=401)]
             self.assertEqual(all(it[0] for it in a_token_can_do_what_its_role_allows_and_no_more(r)), is_kept)
 
+    def test_a_shore_is_unavailable_only_as_it_starts(self):
+        for age, code, is_kept in [(1, 503, True), (4, 503, False), (1, 500, False)]:
+            r = History(SAMPLES[ApiAndUpgradeForgeries])
+            t = r.setup.t + age
+            r.all["fault"], r.all["start"] = [], [Event(t=r.setup.t, at="shore")]
+            r.all["request"] = [
+                Event(t=t, end=t, at="shore", token="view", request="GET /metrics", code=code)
+            ]
+            self.assertEqual(all(it[0] for it in a_token_can_do_what_its_role_allows_and_no_more(r)), is_kept)
+
     def test_the_list_of_promises_names_each_beside_its_promises(self):
         rows = dict(re.findall(r"^\| (\d+) \|(.*)$", (HERE.parent / "promises.md").read_text(), re.M))
         for check, promises in CHECKS:

@@ -2,6 +2,7 @@
 
 import unittest
 
+from events import Event
 from promises import commands, disks, excuses, refusals, reverts, running, stops
 from record import Record
 
@@ -206,6 +207,15 @@ class NeedlessStops(Case):
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 25 halted 3")
         self.passes(f"{self.STARTED}; 11 heard_rollback 3; 12 called 2; 13 load_failed 2; 14 halted 3")
 
+    def test_a_dead_daemons_deputy_must_wait_as_long_and_needs_the_same_reason(self):
+        died = f"{self.STARTED}; 11 heard_rollback 3; 12 kill"
+        self.assertEqual(self.broken(f"{died}; 31 halted 0"), [excuses.UNSURE])
+        self.flags(f"{died}; 25 halted 0")
+        self.flags(f"{died}; 31 halted 0; 32 halted 0")
+        self.flags(f"{died}; 20 start; 21 activated 2; 31 halted 0")
+        self.flags(f"{self.STARTED}; 12 kill; 31 halted 0")
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 0")
+
     def test_unless_neither_place_can_be_written(self):
         self.passes(f"{self.STARTED}; 10 full; 10 second_read_only; 11 heard_rollback 3; 12 halted 3")
         self.flags(f"{self.STARTED}; 10 full; 11 heard_rollback 3; 12 halted 3")
@@ -264,6 +274,16 @@ class NeedlessStops(Case):
         self.flags(f"{self.STARTED}; 31 halted 3")
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 12 activated 2; 31 halted 3")
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3; 32 halted 3")
+
+
+class Rebuilding(unittest.TestCase):
+    def test_a_delta_counts_until_enough_newer_releases_have_pushed_it_out(self):
+        for newest, can in [(13, True), (14, False)]:
+            news = "; ".join(f"6 heard_release {it}" for it in range(3, newest + 1))
+            r = Record(Story(f"0 start; {news}; 9 wait").events)
+            release = {"held_bytes": 1, "delta_bytes": 1, "rolled_back": False, "base": 1}
+            r.views["b"] = [Event(t=5, end=5, via="status", releases={2: release})]
+            self.assertEqual([r.can_rebuild("b", 2, t) for t in (5.5, 8)], [True, can])
 
 
 class Holds(Case):

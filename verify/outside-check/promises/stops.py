@@ -9,6 +9,7 @@ A boat must keep a sound model running if it can, and must be off a rolled-back 
 Whether a stop came in time is checked with every other revert."""
 
 import math
+from typing import Any
 
 from events import REVERT_S, SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event, number
 from record import Record
@@ -24,21 +25,39 @@ PATIENCE_S = REVERT_S * 2 / 3
 def the_detector_is_stopped_only_as_a_last_resort(r: Record) -> Cases:
     for boat in r.boats:
         for stop in r.calls(boat, "began", "stop"):
-            had = [load.tag for load in r.all("load", boat) if load.t < stop.t][-1:]
-            text = f"{boat}'s detector, which had {had}, was stopped at {r.when(stop.t)} for {stop.version}"
-            since = bad_since(r, boat, stop.version, stop)
-            if since is None and had and r.banned_at(boat, stop.version) < stop.t + SLACK:
-                # Of several rolled-back versions that the detector may have, `stop` names only one.
-                since = bad_since(r, boat, number(had[0]) or 0, stop)
-            if since is not None and was_hindered(r, boat, since, stop):
-                yield True, text
-            else:
-                why = (
-                    ", which it cannot have had"
-                    if since is None
-                    else ", which nothing kept it from replacing"
-                )
-                yield False, text + why, could_not_wait_to_know(r, boat, stop) and excuses.UNSURE
+            verdicts = [judge(r, boat, it, stop.version) for it in readings(r, boat, stop)]
+            yield max(verdicts, key=lambda it: (it[0], bool(it[2])))
+
+
+def readings(r: Record, boat: str, stop: Event) -> list[Event]:
+    """A dead daemon's deputy names no version. Its stop must be right for one that the daemon knew to be
+    forbidden. The next daemon's first load or stop ends the deputy."""
+    started = r.started(boat, stop.t)
+    is_down = r.faults(boat, ["down"], stop.t, stop.t)
+    commands = r.calls(boat, "began", "activate", "activate_folder", "stop")
+    deaths = [f.t for f in r.faults(boat, ["down"], 0, stop.t)]
+    if (
+        stop.version
+        or not deaths
+        or not is_down
+        and any(c.version and started < c.t < stop.t for c in commands)
+    ):
+        return [stop]
+    known = [it for it in {*r.saw_rollbacks(boat), *r.withdrawn} if r.banned_at(boat, it) < max(deaths)]
+    return [stop] + [Event(**{**vars(stop), "version": it}) for it in sorted(known)]
+
+
+def judge(r: Record, boat: str, stop: Event, named: int) -> tuple[bool, str, Any]:
+    had = [load.tag for load in r.all("load", boat) if load.t < stop.t][-1:]
+    text = f"{boat}'s detector, which had {had}, was stopped at {r.when(stop.t)} for {named}"
+    since = bad_since(r, boat, stop.version, stop)
+    if since is None and had and r.banned_at(boat, stop.version) < stop.t + SLACK:
+        # Of several rolled-back versions that the detector may have, `stop` names only one.
+        since = bad_since(r, boat, number(had[0]) or 0, stop)
+    if since is not None and was_hindered(r, boat, since, stop):
+        return True, text, None
+    why = ", which it cannot have had" if since is None else ", which nothing kept it from replacing"
+    return False, text + why, could_not_wait_to_know(r, boat, stop) and excuses.UNSURE
 
 
 def bad_since(r: Record, boat: str, version: int, stop: Event) -> float | None:

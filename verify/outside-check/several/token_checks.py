@@ -55,7 +55,11 @@ def a_token_can_do_what_its_role_allows_and_no_more(r: History) -> Cases:
             is_on_its_way = (
                 e.code == UNKNOWN and e.at != made[e.token].at and e.t < made[e.token].end + SPREAD_S
             )
-            yield e.code == 200 or bool(is_troubled) or is_on_its_way, r.asked(e)
+            # The manual has a shore answer 503 as it starts. Every start but the first ends a fault.
+            is_starting = e.code == UNAVAILABLE and any(
+                start.at == e.at and start.t < e.t < start.t + SPREAD_S for start in r.all["start"]
+            )
+            yield e.code == 200 or bool(is_troubled) or is_on_its_way or is_starting, r.asked(e)
 
 
 @check(197)
