@@ -2,7 +2,7 @@
 
 ## Open findings
 
-These were open at ea389e4e. [The last section](#the-evidence-on-one-commit) has the runs of that commit and the one before it. In none of those did a forged model or program run, or a revert come late.
+These were open at ea389e4e. [One section](#the-evidence-on-one-commit) has the runs of that commit and the one before it, and [the next](#twelve-runs-on-f7173dfe) has later ones. In none of those did a forged model or program run, or a revert come late.
 
 | | Finding |
 |---|---|
@@ -840,3 +840,38 @@ Two further changes ask for less than before, because the design does. G's trial
 And "nearly all" is now the product's stated figure, which is looser for four to eight boats and stricter from 18 up.
 
 We did not widen the excuses for needless stops. The doubtful alarm of run 9035 also stands, since its record is gone.
+
+## Twelve runs on f7173dfe
+
+Six of the twelve failed. They shared 32 cores with other work, and the machine's load passed 200 during 9408, 9409 and 9412.
+
+| Run | Kind | Result | Whose fault |
+|---|---|---|---|
+| 9401, 9402, 9403, 9404, 9406, 9411 | `rollouts`, `shores`, `upgrades`, `disks`, `tracks`, `step-back` | All kept | |
+| 9405 | `api` | **Failed.** Two shores wrote a line of plain text into their logs. | The product's: [9.31](bugs/9.31-a-bare-line-in-the-log.md). |
+| | | `GET /metrics` got 503 from a shore 0.7 s after its first start. | The check's. |
+| 9407 | `keys` | **Failed.** Stations used the founding key 357 times after a revocation. | The check's. They sent summaries of rollbacks, which are gossip. |
+| | | There were 23 needless stops, and two stops overlapped. | Eight are the check's. The overlap and the other 15, each of a detector that was already off, are the product's: [1.102](bugs/1.102-several-deputies-run-stop-at-once.md). |
+| 9408 | `weather` | **Failed.** Sound boats were called unhealthy 16 times, and a good rollout did not end in time. | The load's. `health` ran past its 3 s limit ten times or more on each of those boats. |
+| 9409 | `starts` | **Failed.** The same, 6 times. | The load's, in the same way. |
+| | | b17 ran `stop` before its fallback, when a rollback had cut short an `activate` that was 10 s old. | Probably the load's. A daemon does this when the command that it killed is slow to die. The record does not show when it died. |
+| 9410 | `by-hand` | **Failed.** b6 was stopped three times, and two of the stops overlapped. | The check misread the deputies' stops. The overlap and the third stop are 1.102. |
+| 9412 | `forgetting` | **Failed.** In the end shore showed b17 on version 1. | The product's. A report from before 211 s arrived at 382 s, and was shown as just heard. The boat had switched at 340 s. |
+| | | Four sound boats were held against a good version as silent, though none had paused in its sending for 20 s. | The product's, and open. See below. |
+| | | `recover` loaded the factory version at b18. | The check's. The model was corrupt, and its delta had made room for newer ones 3 s before. |
+| | | b10 stopped a sound detector. | The product's, as in [1.13](bugs/1.13-a-restart-in-a-revert-stops-the-fallback.md). It was killed in the instant that its load was confirmed, and a later start found the deadline past. |
+| | | b11 was stopped twice by deputies. | The check misread them. That there were two is 1.102. |
+
+**The silent boats of 9412.** That run has no `health`, so the load does not explain them. Shore had no report of them since its restart, in a run whose false shore swallows reports, and group mates must have named them as lost.
+The relay replays single frames at distant stations, and `listen_for_mates` takes one frame as proof that a mate was in range. We take that for the cause, but have not shown it by a run without replays.
+
+### What changed in the check after these runs
+
+| Run | Where the check was wrong | What it still demands |
+|---|---|---|
+| 9407 | Its list of gossip lacked messages 23 to 26. The tap sorts messages as it records them, so this record still fails when it is judged again. | Nothing else goes under the founding key. |
+| 9407, 9410, 9412 | It took version 0 in a `stop` to mean a rotation, but a deputy names no version either. | The stop passes the unchanged rules for a version that the daemon knew to be forbidden before it died. |
+| 9405 | It allowed 503 after a restart, but not after the first start, though the manual allows both. | Only 503, and only for 3 s. |
+| 9412 | It believed a boat's last status about a delta that newer releases had since pushed out. | The boat logged enough newer releases after that status. |
+
+No kind of excuse was added, and none was made for the load.

@@ -55,7 +55,7 @@ mod web;
 
 pub use api::Access;
 pub use bundle::{BundleReader, BundleWriter};
-pub use commands::{Cli, warn};
+pub use commands::{Cli, to_stderr, warn};
 pub use config::Config;
 pub use control::{Call, Reply, Request, Unanswered, Unfinished, Who, wire};
 pub use daemon::lease::remaining as hold_remaining;

@@ -15,7 +15,7 @@ fn main() -> ExitCode {
     match driftnet::Cli::parse().run() {
         Ok(code) => code,
         Err(error) => {
-            driftnet::warn(format_args!("driftnet: {error:#}"));
+            driftnet::to_stderr(format_args!("driftnet: {error:#}"));
             match error.downcast_ref() {
                 _ if error.is::<Unfinished>() => UNFINISHED.into(),
                 Some(Unconfirmed::Unsynced(_)) => UNSYNCED.into(),

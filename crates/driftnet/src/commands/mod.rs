@@ -53,7 +53,7 @@ use clap::{Args, CommandFactory, Parser, Subcommand};
 use driftnet_release::TrackName;
 use driftnet_store::ModelFiles;
 
-pub use self::terminal::warn;
+pub use self::terminal::{to_stderr, warn};
 use self::{
     client_args::ClientArgs,
     terminal::{Format, say},

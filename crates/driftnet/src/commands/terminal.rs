@@ -51,10 +51,15 @@ pub fn say(text: impl Display) -> Result<()> {
     }
 }
 
+/// The API runs the commands' code inside the daemon, whose stderr is its log.
+pub fn warn(text: impl Display) {
+    if tracing::enabled!(tracing::Level::WARN) { tracing::warn!("{text}") } else { to_stderr(text) }
+}
+
 /// A line on stderr. Unlike `eprintln!`, this does not mind if it cannot be written: the exit code must still be true.
 ///
 /// An error may quote a path from anywhere, so characters that would steer the terminal are escaped.
-pub fn warn(text: impl Display) {
+pub fn to_stderr(text: impl Display) {
     let escape = |it: char| match it.is_control() && !matches!(it, '\n' | '\t') {
         true => it.escape_debug().to_string(),
         false => it.to_string(),
@@ -89,4 +94,15 @@ pub fn live_line() -> ProgressBar {
 fn styled(bar: ProgressBar, doing: &'static str, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is sound").progress_chars("━╸─");
     bar.with_style(style).with_message(doing).with_finish(ProgressFinish::AndClear)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn in_a_daemon_a_warning_is_a_line_of_the_log() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = tracing_subscriber::fmt().with_writer(file.reopen().unwrap()).finish();
+        tracing::subscriber::with_default(log, || super::warn("Waiting"));
+        assert!(std::fs::read_to_string(file).unwrap().contains("Waiting"));
+    }
 }

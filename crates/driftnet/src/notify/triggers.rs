@@ -178,11 +178,13 @@ impl Triggers {
 
     fn note_spells(&mut self, fleet: &FleetView, releases: &[ReleaseStatus], now: Instant, unix_s: u64) {
         let after = releases.iter().filter(|it| it.rolled_back).map(|it| it.version).max();
-        for boat in &fleet.boats {
-            let Some(kind) = self.trouble(boat, unix_s).filter(|&kind| self.told.insert((kind, boat.id)))
-            else {
+        fleet.boats.iter().for_each(|boat| self.note_recovery(boat));
+        let troubles =
+            fleet.boats.iter().flat_map(|boat| self.troubles(boat, unix_s).map(move |kind| (boat, kind)));
+        for (boat, kind) in Vec::from_iter(troubles) {
+            if !self.told.insert((kind, boat.id)) {
                 continue;
-            };
+            }
             let entered = Sign::in_log(fleet, kind, boat.id);
             let sign =
                 entered.or_else(|| (kind != Kind::Unreverted).then(|| Sign::at_this_shore(fleet, boat)));
@@ -239,18 +241,21 @@ impl Triggers {
         due.into_iter().map(tell).collect()
     }
 
-    fn trouble(&mut self, boat: &BoatView, unix_s: u64) -> Option<Kind> {
-        if boat.no_fallback == Some(Waiting::StopFailed) {
-            return Some(Kind::CouldNotRevert);
-        }
-        if boat.no_model {
-            return Some(Kind::NoModel);
-        }
-        if boat.report.as_ref().is_some_and(|report| report.state.running.is_some()) {
+    fn note_recovery(&mut self, boat: &BoatView) {
+        if !boat.no_model && boat.report.as_ref().is_some_and(|report| report.state.running.is_some()) {
             self.told.retain(|&(kind, other)| other != boat.id || kind == Kind::Unreverted);
         }
-        let since = *self.unreverted_since.get(&boat.id.0)?;
-        (unix_s - since >= timers::REVERT_REPORT_TIMEOUT.as_secs()).then_some(Kind::Unreverted)
+    }
+
+    /// What a boat last said does not settle whether it has since loaded a version that is now rolled back.
+    fn troubles(&self, boat: &BoatView, unix_s: u64) -> impl Iterator<Item = Kind> {
+        let reported = match boat.no_fallback {
+            Some(Waiting::StopFailed) => Some(Kind::CouldNotRevert),
+            _ => boat.no_model.then_some(Kind::NoModel),
+        };
+        let since = self.unreverted_since.get(&boat.id.0);
+        let is_overdue = since.is_some_and(|since| unix_s - since >= timers::REVERT_REPORT_TIMEOUT.as_secs());
+        reported.into_iter().chain(is_overdue.then_some(Kind::Unreverted))
     }
 }
 
@@ -479,6 +484,18 @@ mod tests {
 
     const STOPPED: (Option<u32>, Option<Waiting>) = (None, Some(Waiting::Stopped));
     const RUNNING: (Option<u32>, Option<Waiting>) = (Some(1), None);
+
+    #[test]
+    fn no_trouble_that_was_told_hides_that_a_boat_has_not_reverted() {
+        for (waiting, first) in
+            [(Waiting::Stopped, Kind::NoModel), (Waiting::StopFailed, Kind::CouldNotRevert)]
+        {
+            let (mut fleet, mut triggers) = (fleet(Vec::new(), &[(None, Some(waiting))]), Triggers::since(0));
+            fleet.boats[0].rolled_back_stages.push(Version(3));
+            let told = [0, 899, 900, 2000].map(|at| kinds(triggers.look(&fleet, &[], Instant::now(), at)));
+            assert_eq!(told, [vec![first], vec![], vec![Kind::Unreverted], vec![]]);
+        }
+    }
 
     #[test]
     fn a_stop_that_ends_before_its_group_is_due_is_told_even_after_a_restart() {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use driftnet_release::TrackName;
+use driftnet_release::{TrackName, Waiting};
 use serde::Serialize;
 
 use super::{Overview, StationStatus, overview::Tone, words};
@@ -68,8 +68,13 @@ impl TrackSummary {
         let alerts = fleet.alerts.iter().filter(|alert| alert.is_about_a_track());
         let mut troubles: Vec<_> = alerts.map(|alert| words::sentence(&words::alert(alert))).collect();
         troubles.extend(overview.unreverted.iter().map(|group| group.text.clone()));
-        let idle = fleet.boats.iter().filter(|boat| boat.no_model).count();
-        troubles.extend((idle > 0).then(|| format!("No model runs on {}.", words::boats(idle))));
+        let (idle, unsure): (Vec<_>, Vec<_>) =
+            fleet.boats.iter().filter(|boat| boat.no_model).partition(|boat| {
+                boat.no_fallback == Some(Waiting::Stopped) && boat.unreverted_from().next().is_none()
+            });
+        for (boats, what) in [(idle.len(), "runs"), (unsure.len(), "is confirmed")] {
+            troubles.extend((boats > 0).then(|| format!("No model {what} on {}.", words::boats(boats))));
+        }
         let tone = if troubles.is_empty() { headline.tone } else { Tone::Trouble };
         let (version, word, boats) =
             (headline.version, headline.word.to_lowercase(), words::boats(fleet.boats.len()));

@@ -155,12 +155,16 @@ fn a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert() {
     harbour.wait_until("the dashboard shows it", || {
         http(&harbour, "shore", "GET /fleet", "", "").contains(r#""not_reverted":[1]"#)
     });
+    let page = || http(&harbour, "shore", "GET /fleet", "", "");
+    harbour.wait_until("the track's tab shows it", || page().contains("No model "));
+    assert!(!page().contains("No model runs"), "the detector still has version 2");
 
     let first = answer(&listener, "503 Service Unavailable");
     assert_eq!(first["kind"], "could_not_revert");
     assert_eq!(answer(&listener, "200 OK"), first);
     fs::write(harbour.path("auk/stoppable"), "").unwrap();
     wait_woken(&harbour, "no_model Running no model: auk.");
+    harbour.wait_until("the tab says so", || page().contains("No model runs on 1 boat."));
 }
 
 #[test]
