@@ -15,14 +15,14 @@ newest signed stage, or else is the default. `retry` copies the stage in force, 
 | The newest stage is the home, and the log has only what is unsigned | A rotation can void that stage. Not built. |
 | Entries have what was named, and the replay adds it up | Chosen. |
 
-A restored shore can hear a stage whose order it lacks. That stage then has the later word, unless the operator has named
-something that is still unsigned. A rollout's list of stages is used up when it is complete, or a later plain `rollout`
+A restored shore can hear a stage whose order it lacks. That stage then has the later word, except on the settings that
+are named and still unsigned. A rollout's list of stages is used up when it is complete, or a later plain `rollout`
 could never go further.
 
 Whatever lasts needs a way to end it, so there are `--gate=false`, `--pin NAME:off` and `--exclude NAME:off`.
 
-An order still carries the full plan, with defaults, which is all that a shore on 0.2.0 reads. An order from a command on
-0.2.0 names everything, as it did.
+An order still carries the full plan, with the rules in force, which is all that a shore on 0.2.0 reads. An order from a
+command on 0.2.0 names everything, as it did.
 
 **Cost.** A script that repeated `rollout` without `--gate` to open the gate must say `--gate=false`. A wider `stage` now
 waits for the pinned boats, as a rollout's stages do. The state keeps 16 versions of each track, and fewer if they name over

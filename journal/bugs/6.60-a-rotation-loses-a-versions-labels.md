@@ -11,4 +11,5 @@ every boat.
 
 **Test.** `a_version_keeps_its_labels_though_a_rotation_voids_its_stages`.
 
-**What is left.** The log lacks the labels of a `stage` that 0.2.0 took, or that came after the backup of a restored shore.
+**What is left.** The log lacks the labels of a `stage` that 0.2.0 took, or that came after the backup of a restored shore
+([6.73](6.73-the-log-lacks-a-voided-stages-labels.md)).

@@ -3,14 +3,14 @@
 import shutil
 import time
 
-from harness.commands import must, office, publish, rotate, run, stage_for_all
+from harness.commands import add_label, must, office, publish, rotate, run, stage_for_all
 from harness.daemons import launch, start, stop
 from harness.detectors import STEADY
 from harness.fleets import configure, fleet, make_stations
 from harness.models import model
 from harness.network import shell
-from harness.outcome import demand, slow, until
-from harness.setting import CONTROL, FLEET, TOP
+from harness.outcome import demand, needs_released, slow, until
+from harness.setting import CONTROL, FLEET, TOP, not_upgraded
 from harness.status import running, status
 
 
@@ -96,3 +96,25 @@ def test_a_rolled_back_configs_command_still_runs():
     assert until(lambda: running("auk") == 2, 120), "auk did not take version 2"
     loaded = until(marks.read_text, 5).split()
     demand(not loaded, f"after the rollback, config 2's command loaded the versions {loaded}")
+
+
+@needs_released
+def test_a_rotation_loses_the_labels_that_an_old_shore_staged():
+    """A version must keep the labels that 0.2.0 staged it with, though a rotation voids that stage.
+
+    In the control, shore is upgraded before the stage."""
+    fleet("auk", "brant", started=False)
+    if not CONTROL:
+        not_upgraded.add("shore")
+    start("shore", "auk", "brant")
+    add_label("gpu", "auk")
+    publish(model("v2"), "--yes")
+    records = export_records()
+    stage_for_all(2, "--only", "gpu")
+    stop("shore")
+    not_upgraded.clear()
+    start("shore")
+    office("rotate", "--records", records, "release")
+    must("import", FLEET / "amendments", "--withdraw")
+    staged = stage_for_all(2)
+    demand("brant" not in staged.text, f"`stage` gave {staged}")

@@ -98,7 +98,14 @@ pub fn draw(
     let mut urn = Urn { tour, taken, rng };
     if order.size >= order.fleet {
         let lots = match order.style {
-            Style::Rollout { hold_back } => urn.last_stage(order.fleet, hold_back),
+            Style::Rollout { hold_back } => {
+                // A pin that an earlier stage has was awaited there, unless the operator did without it.
+                let is_new =
+                    |boat: &BoatId| stages.iter().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
+                let mut lots = urn.last_stage(order.fleet, hold_back);
+                lots.draws.extend(urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new))));
+                lots
+            }
             Style::ByHand | Style::Again(_) => Lots::default(),
         };
         return Ok(Cohort { boats: None, lots });

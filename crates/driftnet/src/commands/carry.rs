@@ -136,10 +136,12 @@ impl Import {
         let after = open(rewound(file)?, Some(&all))?.merge_into(Some(all))?.into_ledger(fleet.track)?;
         for (release, percent, stages) in &own {
             let (version, left) = (release.version, after.staged_percent(release));
+            let picks =
+                newest_up_to(stages, *percent).map_or(String::new(), |it| options_that_pick(it, fleet));
             ensure!(
                 left >= *percent,
                 "shore has staged version {version} to {percent}%, and a rotation in it keeps only {left}%, so some boats \
-                 would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{flag}`"
+                 would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{picks}{flag}`"
             );
             let is_left_out = |boat| {
                 stages.iter().any(|stage| stage.percent <= *percent && stage.includes(boat))
@@ -148,22 +150,34 @@ impl Import {
             if let Some(boat) = fleet.boats.iter().find(|boat| is_left_out(boat.id)) {
                 bail!(
                     "a rotation in it voids the stage of version {version} that includes {}, so some boats would never get \
-                     it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{flag}`",
+                     it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{picks}{flag}`",
                     boat.name
                 );
             }
-            let watch = |stages: &[Stage]| {
-                let own = stages.iter().filter(|stage| stage.percent <= *percent && stage.retry == 0);
-                own.max_by_key(|stage| stage.plan.signed_at).map(|stage| Watch::of(&stage.plan))
-            };
+            let watch = |stages| newest_up_to(stages, *percent).map(|stage| Watch::of(&stage.plan));
             ensure!(
                 watch(stages) == watch(after.stages(release)),
                 "a rotation in it voids the stage that last set the soak, the drop or the metrics of version {version}; add \
-                 --withdraw, and then name them again with `driftnet stage {version} --percent {percent}{flag}`"
+                 --withdraw, and then name them again with `driftnet stage {version} --percent {percent}{picks}{flag}`"
             );
         }
         Ok(())
     }
+}
+
+fn newest_up_to(stages: &[Stage], percent: f64) -> Option<&Stage> {
+    stages.iter().filter(|it| it.percent <= percent && it.retry == 0).max_by_key(|it| it.plan.signed_at)
+}
+
+/// The options that leave out the same boats as the stage. Shore's log may lack them, as after a restore.
+fn options_that_pick(stage: &Stage, fleet: &FleetView) -> String {
+    let mut options = stage.audience.as_ref().map_or(String::new(), |it| format!(" {}", it.selection));
+    let excluded = fleet.boats.iter().filter(|it| stage.percent < 100.0 && stage.excluded.contains(it.id.0));
+    let excluded = Vec::from_iter(excluded.map(|it| it.name.as_str()));
+    if !excluded.is_empty() {
+        options += &format!(" --exclude {}", excluded.join(","));
+    }
+    options
 }
 
 fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {

@@ -1,4 +1,10 @@
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    os::unix::net::{UnixListener, UnixStream},
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use driftnet_release::Direct;
 use driftnet_store::{Job, Noted, RealDisk, Store};
@@ -261,4 +267,83 @@ fn a_version_keeps_its_labels_though_a_rotation_voids_its_stages() {
     harbour.at_shore("import fleet/amendments --withdraw");
     let staged = harbour.at_shore("stage 2 --percent 100");
     assert!(staged.contains("auk") && !staged.contains("brant"), "{staged}");
+}
+
+#[test]
+fn the_advice_to_stage_again_names_the_labels_and_the_exclusions() {
+    let harbour = Harbour::running(&["auk", "brant", "coot"]);
+    harbour.ok("label auk,brant --add gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    let stage = "stage 2 --percent 50 --only gpu --exclude auk";
+    harbour.at_shore(stage);
+    harbour.ok("rotate --fleet fleet --records records release");
+    harbour.refused(&format!("import fleet/amendments {SHORE}"), &[&format!("`driftnet {stage}`")]);
+}
+
+/// Relays calls from the folder `old` to shore, with the field `named` renamed, so that shore ignores it as 0.2.0 does.
+/// Sends a message for each such field.
+fn hide_what_orders_name(harbour: &Harbour) -> mpsc::Receiver<()> {
+    let [socket, real] = ["old", "shore"].map(|it| harbour.path(it).join("data/control.sock"));
+    fs::create_dir_all(harbour.path("old/data")).unwrap();
+    fs::copy(harbour.path("shore/driftnet.toml"), harbour.path("old/driftnet.toml")).unwrap();
+    let (listener, (tell, hidden)) = (UnixListener::bind(socket).unwrap(), mpsc::channel());
+    thread::spawn(move || {
+        for mut command in listener.incoming().flatten() {
+            let (mut shore, tell) = (UnixStream::connect(&real).unwrap(), tell.clone());
+            thread::spawn(move || {
+                let mut len = [0; 4];
+                command.read_exact(&mut len)?;
+                let mut call = vec![0; u32::from_le_bytes(len) as usize];
+                command.read_exact(&mut call)?;
+                if let Some(at) = call.windows(6).position(|it| it == b"\xa5named") {
+                    call[at + 1] = b'_';
+                    tell.send(()).unwrap();
+                }
+                shore.write_all(&[&len[..], &call].concat())?;
+                io::copy(&mut shore, &mut command)
+            });
+        }
+    });
+    hidden
+}
+
+#[test]
+fn a_shore_that_reads_only_whole_plans_keeps_the_rules_too() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 25 --drop 0.15 --soak 1h --metric fps:higher:2 --step-back");
+    let (fleet, hidden) = (|| harbour.status("shore")["fleet"].take(), hide_what_orders_name(&harbour));
+    let mut rules = fleet()["trial"]["watch"].take();
+    harbour.ok("stage 2 --percent 50 --config old/driftnet.toml");
+    assert_eq!(fleet()["trial"]["watch"], rules);
+    harbour.ok("rollout 2 --soak 77s --config old/driftnet.toml");
+    rules["soak_s"] = 77.into();
+    assert_eq!(fleet()["rollout"]["plan"]["watch"], rules);
+    assert_eq!(hidden.try_iter().count(), 2);
+}
+
+#[test]
+fn the_rules_of_a_backup_give_way_to_those_of_a_later_stage() {
+    let mut harbour = Harbour::running(&["auk"]);
+    let trial = |harbour: &Harbour| harbour.status("shore")["fleet"]["trial"].take();
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 25");
+    harbour.at_shore("rollout 2 --stages 25,50,75 --gate --drop 0.5 --soak 5s");
+    harbour.at_shore("backup copy");
+    harbour.at_shore("stage 2 --percent 50 --drop 0.03 --soak 1h");
+    let rules = trial(&harbour)["watch"].take();
+    harbour
+        .wait_until("auk has the stage", || harbour.status("auk")["releases"][0]["staged_percent"] == 50.0);
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    harbour.wait_until("shore has caught up", || {
+        harbour.status("shore")["fleet"]["may_be_old"].is_null() && trial(&harbour)["percent"] == 50.0
+    });
+    harbour.at_shore("rollout 2 resume");
+    harbour.at_shore("rollout 2 promote");
+    assert_eq!(trial(&harbour)["watch"], rules);
 }

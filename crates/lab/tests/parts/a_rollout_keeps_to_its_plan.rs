@@ -258,3 +258,40 @@ fn a_stage_waits_for_a_pinned_canary_that_is_on_hold() {
     sea.on_hold.clear();
     check!(sea, sea.reaches(25.0, 10 * MINUTE, well));
 }
+
+#[test]
+fn a_holdback_ends_though_all_the_other_boats_have_moved_on() {
+    let mut sea = holding_back();
+    let (held, third) = (sea.running(Version::FACTORY), publish_a_third(&mut sea));
+    let picks = Picks { exclude: names(&held), ..Picks::default() };
+    sea.order(Order::Begin(third, Plan { picks, ..plan(&[97.0]) }));
+    sea.sail(20 * MINUTE, well);
+    check!(sea, sea.running(NEW).is_empty() && sea.running(Version::FACTORY) == held);
+    check!(sea, sea.sail_until(HOLD_BACK_S, well, |sea| sea.running(NEW) == held).is_some());
+    check!(sea, !sea.has_alerted());
+}
+
+/// Pins a boat on hold once a quarter of the fleet is staged. Returns nothing if shore refuses that.
+fn pinning_late(stages: &[f64]) -> Option<Sea> {
+    let mut sea = Sea::calm();
+    sea.on_hold = set(&[1]);
+    sea.order(staging(25.0, &[], &[1]));
+    let picks = Picks { pin: names(&[1]), ..Picks::default() };
+    sea.shore.order(Order::Begin(NEW, Plan { picks, ..plan(stages) })).unwrap().ok()?;
+    sea.sail(25 * MINUTE, well);
+    Some(sea)
+}
+
+#[test]
+fn the_last_stage_awaits_a_boat_that_was_pinned_just_before_it() {
+    let mut sea = pinning_late(&[25.0, 100.0]).unwrap();
+    check!(sea, sea.percent() == 100.0 && !sea.is_complete());
+    sea.on_hold.clear();
+    check!(sea, sea.sail_until(15 * MINUTE, well, Sea::is_complete).is_some());
+}
+
+#[test]
+#[should_panic(expected = "complete without its pinned boat")]
+fn a_rollout_with_no_stage_left_awaits_a_newly_pinned_boat() {
+    assert!(pinning_late(&[25.0]).is_none_or(|sea| !sea.is_complete()), "complete without its pinned boat");
+}

@@ -136,3 +136,34 @@ fn a_holdback_is_named_when_the_rollout_is_complete_and_its_end_adds_no_other_bo
     sea.stage(NEW, 100.0);
     assert_eq!(staged(&sea).len(), 101);
 }
+
+#[test]
+fn a_rollout_is_checked_against_a_stage_that_is_on_its_way_to_the_disk() {
+    for is_labelled in [true, false] {
+        let mut sea = Sea::calm();
+        let picks = if is_labelled { label(&mut sea, 50) } else { Picks::default() };
+        let shore = &mut sea.shore;
+        shore.disk_hangs = true;
+        shore.node.order(shore.time(), Order::Stage(Plan::default().staging(NEW, 25.0)));
+        shore.wait(1);
+        let begin = shore.node.order(shore.time(), Order::Begin(NEW, Plan { picks, ..plan(&[25.0, 100.0]) }));
+        shore.disk_hangs = false;
+        shore.wait(3);
+        let (_, answer) = shore.answers.iter().find(|(ticket, _)| *ticket == begin).unwrap();
+        assert_eq!(answer.as_ref().is_err_and(|it| it.contains("no labels")), is_labelled, "{answer:?}");
+        assert_eq!((shore.percent(), shore.view().rollout.is_none()), (25.0, is_labelled));
+    }
+}
+
+#[test]
+fn a_labelled_rollout_does_not_widen_an_unlabelled_stage_from_elsewhere() {
+    let (mut sea, mut elsewhere) = (Sea::calm(), Sea::calm());
+    elsewhere.stage(NEW, 25.0);
+    let picks = label(&mut sea, 50);
+    sea.shore.restart();
+    sea.shore.node.order(sea.shore.time(), Order::Begin(NEW, Plan { picks, ..plan(&[25.0, 100.0]) }));
+    sea.shore.carry_out();
+    elsewhere.shore.node.ledger().records().for_each(|record| _ = sea.shore.submit(record));
+    check!(sea, !sea.reaches(100.0, 15 * MINUTE, well));
+    check!(sea, staged(&sea).len() == 50 && sea.shore.view().rollout.unwrap().paused);
+}

@@ -255,3 +255,16 @@ fn a_shore_that_has_lost_its_log_takes_the_settings_from_the_newest_stage() {
     shore.order(Order::Begin(NEW, naming(Named::default()))).unwrap().unwrap();
     assert_eq!(shore.view().rollout.unwrap().plan, Plan { named: None, ..first });
 }
+
+#[test]
+fn a_rollout_that_names_nothing_new_replaces_no_plan() {
+    let mut sea = Sea::calm();
+    let boats = [("boat1".into(), Pick::Excluded)].into();
+    sea.order(Order::Stage(naming(Named { boats, ..Named::default() }).staging(NEW, 25.0)));
+    let mut sea = sea.begin(naming(Named::default()));
+    check!(sea, sea.reaches(100.0, 15 * MINUTE, well));
+    let sea = sea.begin(naming(Named::default()));
+    assert_eq!(sea.shore.view().history.replaced.get(&NEW), None);
+    let sea = sea.begin(naming(Named { soak_s: Some(77), ..Named::default() }));
+    assert_eq!(sea.shore.view().history.replaced.get(&NEW), Some(&1));
+}

@@ -151,9 +151,7 @@ impl State {
 
     fn apply_to_track(&mut self, entry: &Entry) {
         use AuditAction::*;
-        if let Began(plan) = &entry.action
-            && self.steering.rollout_of(entry.version).is_none_or(|it| it.plan != *plan)
-        {
+        if self.steering.is_new_plan(entry) {
             self.releases.note_new_plan(entry.version);
         }
         self.steering.apply(entry);

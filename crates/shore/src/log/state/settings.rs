@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     log::{AuditAction, Author, Ending, Entry, Position},
-    orders::{Named, Rollout},
+    orders::{Course, Named, Rollout},
 };
 
 /// These bound the size of a snapshot. A version that is left out has the settings of its newest stage.
@@ -21,8 +21,9 @@ pub(crate) struct Settings(Vec<OfVersion>);
 struct OfVersion {
     version: Version,
     named: Named,
-    /// Whether a stage has been signed with all of that.
-    is_signed: bool,
+    /// The part of that which no stage can have yet.
+    #[serde(default)]
+    unsigned: Named,
     at: Position,
 }
 
@@ -41,31 +42,36 @@ impl Settings {
     pub(super) fn apply(&mut self, entry: &Entry, rollout: Option<&Rollout>) {
         use AuditAction::*;
         let version = entry.version;
-        let (mut named, was_signed) =
-            (self.of(version, rollout), self.find(version).is_some_and(|it| it.is_signed));
+        let mut named = self.of(version, rollout);
+        let mut unsigned = self.find(version).map_or_else(|| named.clone(), |it| it.unsigned.clone());
         match (&entry.action, &entry.basis.named) {
-            (_, Some(more)) => named.add(more),
-            (Began(plan), None) => named.add(&plan.named()),
+            (_, Some(more)) => [&mut named, &mut unsigned].into_iter().for_each(|it| it.add(more)),
+            (Began(plan), None) => {
+                [&mut named, &mut unsigned].into_iter().for_each(|it| it.add(&plan.named()))
+            }
+            // Any stage that a backup lacks was signed after all of the backup's orders.
+            (Restored, None) => return self.0.iter_mut().for_each(|it| it.unsigned = Named::default()),
             // This log lacks the stage's order, as after a restore, so the stage itself has the later word.
             (Staged { by, .. }, None)
-                if was_signed
-                    && (*by == Author::Elsewhere || *by == Author::Operator && rollout.is_none()) =>
+                if *by == Author::Elsewhere || *by == Author::Operator && rollout.is_none() =>
             {
-                named = Named { course: named.course, labels: named.labels, ..Named::default() }
+                named = Named { course: named.course, labels: named.labels, ..Named::default() };
+                named.add(&Named { course: Course::default(), ..unsigned.clone() })
             }
             // The stages are used up, and another rollout must go further.
             (Ended(Ending::Complete), None) => named.course.stages = None,
             // After a rotation, the number can go to another release.
             (Ended(Ending::RolledBack) | RolledBack { .. } | Withdrawn { .. }, None) => {
-                named = Named::default()
+                (named, unsigned) = Default::default()
             }
             (Staged { .. }, None) => {}
             _ => return,
         }
-        let is_signed =
-            matches!(entry.action, Staged { .. }) || was_signed && !matches!(entry.action, Began(_));
+        if matches!(entry.action, Staged { .. }) {
+            unsigned = Named::default();
+        }
         if named != Named::default() || self.find(version).is_some() {
-            self.put(OfVersion { version, named, is_signed, at: entry.position() });
+            self.put(OfVersion { version, named, unsigned, at: entry.position() });
         }
     }
 
@@ -85,7 +91,9 @@ impl Settings {
     fn put(&mut self, settings: OfVersion) {
         self.0.retain(|it| it.version != settings.version);
         self.0.insert(self.0.partition_point(|it| it.at <= settings.at), settings);
-        let boats = |all: &[OfVersion]| all.iter().map(|it| it.named.boats.len()).sum::<usize>();
+        let boats = |all: &[OfVersion]| {
+            all.iter().map(|it| it.named.boats.len() + it.unsigned.boats.len()).sum::<usize>()
+        };
         while self.0.len() > MOST_VERSIONS || self.0.len() > 1 && boats(&self.0) > MOST_BOATS {
             self.0.remove(0);
         }

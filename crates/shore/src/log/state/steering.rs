@@ -101,6 +101,18 @@ impl Steering {
         }
     }
 
+    /// Whether the entry begins a rollout, and does more than repeat the one under way. The same order can give another
+    /// plan later on, since a plan leaves out the exclusions that are used up.
+    pub(super) fn is_new_plan(&self, entry: &Entry) -> bool {
+        let AuditAction::Began(plan) = &entry.action else { return false };
+        let names_more = entry.basis.named.as_ref().is_none_or(|more| {
+            let mut named = self.named(entry.version);
+            named.add(more);
+            named != self.named(entry.version)
+        });
+        self.rollout_of(entry.version).is_none_or(|it| it.plan != *plan && names_more)
+    }
+
     pub fn is_paused(&self, version: Version) -> bool {
         self.rollout_of(version).map_or(self.also_paused.contains(&version), |it| it.paused)
     }

@@ -36,6 +36,8 @@ pub(crate) struct Desk {
     pub queue: Queue,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
+    /// Whether a stage has been signed since the disk was last idle, so that the ledger may still lack it.
+    is_saving_a_stage: bool,
     /// How many entries in a row were made while the disk took no writes.
     unsaved: u32,
     /// The files that publishers have listed at this shore.
@@ -83,9 +85,9 @@ impl Shore {
     fn serve_at_once(&mut self) {
         let is_due = |it: &&Pending| it.is_urgent() || self.cluster.is_none();
         let due: Vec<_> =
-            self.desk.queue.ready().filter(is_due).map(|it| (it.ticket, it.is_stage())).collect();
-        for (ticket, is_stage) in due {
-            if !is_stage {
+            self.desk.queue.ready().filter(is_due).map(|it| (it.ticket, self.awaits_its_turn(it))).collect();
+        for (ticket, waits) in due {
+            if !waits {
                 self.serve(ticket);
             } else if let Err(refusal) = self.on_track_of(ticket, |shore| shore.check(ticket).map(drop)) {
                 self.refuse(ticket, &refusal);
@@ -94,24 +96,35 @@ impl Shore {
         self.read_shared_log_now();
     }
 
-    /// Call only while nothing is being saved. Returns whether a lone shore's next stage has had its turn.
+    /// Call only while nothing is being saved. Returns whether a lone shore's next order has had its turn.
     pub(crate) fn sign_next_order(&mut self) -> bool {
+        if std::mem::take(&mut self.desk.is_saving_a_stage) {
+            self.serve_at_once();
+            if self.node.is_saving() {
+                return true;
+            }
+        }
         let is_ready = || self.recovery.has_met_a_boat && self.check_proof().is_ok();
         let is_due = |it: &&Pending| is_ready() || self.now - it.since >= STAGE_ORDER_TIMEOUT;
-        let next = self.waiting_stages().next().filter(is_due).map(|it| it.ticket);
+        let next = self.waiting_orders().next().filter(is_due).map(|it| it.ticket);
         next.is_some_and(|ticket| self.serve(ticket))
     }
 
     /// A stage that waited for a hung disk must not be signed after its command has given up.
     pub(crate) fn refuse_overdue_orders(&mut self) {
-        let overdue = self.waiting_stages().filter(|it| self.now - it.since >= STAGE_ORDER_TIMEOUT);
+        let overdue = self.waiting_orders().filter(|it| self.now - it.since >= STAGE_ORDER_TIMEOUT);
         for ticket in Vec::from_iter(overdue.map(|it| it.ticket)) {
             self.refuse(ticket, &Refusal::DiskHangs);
         }
     }
 
-    fn waiting_stages(&self) -> impl Iterator<Item = &Pending> {
-        self.desk.queue.ready().filter(|it| self.cluster.is_none() && it.is_stage())
+    fn waiting_orders(&self) -> impl Iterator<Item = &Pending> {
+        self.desk.queue.ready().filter(|it| self.cluster.is_none() && self.awaits_its_turn(it))
+    }
+
+    /// A rollout's labels and picks must be checked against every stage that is signed.
+    fn awaits_its_turn(&self, pending: &Pending) -> bool {
+        pending.is_stage() || self.desk.is_saving_a_stage && matches!(pending.order, Some(Order::Begin(..)))
     }
 
     /// Carries out an order that needs no majority. Returns whether it has left the queue.

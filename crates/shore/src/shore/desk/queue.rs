@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | A rollback or a revocation | Nothing | Nothing |
 //! | A stage | Earlier stages, the disk, a first boat and any proof | Earlier stages, and its turn at the shared log |
+//! | The beginning of a rollout | A stage that is being saved | Its turn at the shared log |
 //! | Anything else | Nothing | Its turn at the shared log |
 //!
 //! Any order may then wait for the signer. That holds up no other order, except that stages keep their sequence.

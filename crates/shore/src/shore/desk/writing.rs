@@ -43,7 +43,9 @@ impl Shore {
     /// Enters a record that shore has just signed. The record spreads once its entry is committed.
     pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
         let (mut entry, ticket) = (self.entry_for(&record, by, Some(ticket)), Some(ticket));
-        if self.cluster.is_none() && by == Author::Shore && matches!(record.content, Content::Stage(_)) {
+        let is_lone_stage = self.cluster.is_none() && matches!(record.content, Content::Stage(_));
+        self.desk.is_saving_a_stage |= is_lone_stage;
+        if is_lone_stage && by == Author::Shore {
             // A pause must be able to overtake this stage. So the stage stays inside its entry until that is committed,
             // where no restart takes it for a record and sends it.
             entry.basis.stage = Some(record.bytes.clone());

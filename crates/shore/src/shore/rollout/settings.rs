@@ -39,9 +39,10 @@ impl Shore {
     fn with_order(&self, version: Version, order: &Named) -> Plan {
         let ledger = self.node.ledger_of(self.track);
         let newest = ledger.staged().find(|(release, _)| release.version == version).map(|(_, stage)| stage);
-        let mut named = self.state.track(self.track).steering.named(version);
-        // The first stage fixes the labels.
-        named.labels.take_if(|_| newest.is_some());
+        let steering = &self.state.track(self.track).steering;
+        let mut named = steering.named(version);
+        // The first stage fixes the labels. A rollout that was confirmed with others keeps them, and so cannot go on.
+        named.labels.take_if(|_| newest.is_some() && steering.rollout_of(version).is_none());
         named.add(order);
         let signed = newest.map(|it| (Watch::of(&it.plan), picks_of(it, &self.credentials.roster(ledger))));
         let (watch, picks) = signed.unwrap_or_default();

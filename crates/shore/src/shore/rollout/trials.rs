@@ -1,7 +1,7 @@
 //! Which releases shore judges, and which of the verdicts go in the audit log.
 //!
-//! Shore judges the newest staged release, and every older live one that a boat in contact still runs. It acts on a
-//! verdict only once that is in the log, so the log explains every stage and every recall.
+//! Shore judges the newest staged release, and every older live one that a boat in contact still runs or is due to get.
+//! It acts on a verdict only once that is in the log, so the log explains every stage and every recall.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
@@ -268,12 +268,23 @@ impl Shore {
     /// The releases to judge, newest first, each with its newest stage.
     fn watched(&self, roster: &Roster) -> Vec<(&Release, &Stage)> {
         let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
-        let in_use: BTreeSet<_> =
-            heard.filter_map(|it| self.reports.report(it.id)).flat_map(versions_in_use).collect();
-        let mut staged = self.node.ledger_of(self.track).staged();
+        let reports = Vec::from_iter(heard.filter_map(|it| self.reports.report(it.id)));
+        let in_use: BTreeSet<_> = reports.iter().copied().flat_map(versions_in_use).collect();
+        let ledger = self.node.ledger_of(self.track);
+        let is_awaited = |stage: &Stage| {
+            let awaits = |report: &&Report| {
+                let mut newer = ledger.live().filter(|it| it.version > stage.version);
+                stage.plan.lots.held.contains(report.boat.0)
+                    && !newer.any(|it| ledger.allows(it, report.boat))
+            };
+            self.holdback_is_over(stage) && reports.iter().any(awaits)
+        };
+        let mut staged = ledger.staged();
         let newest = staged.next();
-        let watched: Vec<_> =
-            newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
+        let watched: Vec<_> = newest
+            .into_iter()
+            .chain(staged.filter(|(it, stage)| in_use.contains(&it.version) || is_awaited(stage)))
+            .collect();
         let twins = watched.chunk_by(|(one, _), (other, _)| one.version == other.version);
         twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
     }
