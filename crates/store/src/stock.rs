@@ -1,6 +1,6 @@
 //! Finds what a data folder holds of one track, from the names of its files and from its log.
 
-use driftnet_release::{BitSet, BoatId, Part, Record, Release, Summary, Verified};
+use driftnet_release::{BitSet, Part, Record, Release, Summary, Verified};
 
 use crate::{
     Contents, Kept, Mark, Reading, Store,
@@ -21,8 +21,7 @@ pub(crate) struct Stock<'a> {
     pub from_second: &'a [Verified<Record>],
     /// What the second place has of the holds.
     pub holds: Vec<Kept>,
-    /// This boat, if the folder was another's.
-    pub heir: Option<BoatId>,
+    pub is_inherited: bool,
 }
 
 impl Stock<'_> {
@@ -56,7 +55,9 @@ impl Stock<'_> {
         }
         store.built().extend(contents.built.iter().cloned());
         contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
-        self.heir.into_iter().for_each(|heir| store.inherit(&mut contents, heir, &self.holds));
+        if self.is_inherited {
+            store.inherit(&mut contents);
+        }
         self.follow_current(&mut contents);
         contents
     }

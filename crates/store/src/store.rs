@@ -102,9 +102,16 @@ impl Store {
             unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
-        let (holds, heir) = (holds_in_second.clone(), store.heir());
-        let stock =
-            Stock { store: &store, releases, chunks, folders, from_second: &from_second, holds, heir };
+        let (holds, is_inherited) = (holds_in_second.clone(), store.is_inherited());
+        let stock = Stock {
+            store: &store,
+            releases,
+            chunks,
+            folders,
+            from_second: &from_second,
+            holds,
+            is_inherited,
+        };
         let of_track = |factory: &Release| {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {
