@@ -6,7 +6,9 @@
 
 **Cause.** The line counted every boat with `no_model`. That flag also covers a failed `stop`, and a detector that has confirmed nothing for five minutes. Either may still run a model.
 
-**Fix.** Only a boat that has stopped its detector, and is not listed as unreverted, is said to run no model. Of the others, the line says that no model is confirmed.
+**Fix.** Only a boat that has stopped its detector is said to run no model. Of the others, the line says that no model is confirmed.
+
+**A failed attempt** also required that the boat was not listed as unreverted. In the test, shore went on listing the stopped boat, so the line never said that no model runs.
 
 **Test.** `a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert` reads the line before and after `stop` succeeds.
 

@@ -10,4 +10,4 @@
 
 **Test.** `no_trouble_that_was_told_hides_that_a_boat_has_not_reverted`.
 
-**Cost.** A boat whose `stop` goes on failing for 15 minutes is told of a second time, as `unreverted`.
+**Cost.** A boat that is stopped, or whose `stop` failed, is told of a second time if `status` lists it as unreverted for 15 minutes.

@@ -68,10 +68,11 @@ impl TrackSummary {
         let alerts = fleet.alerts.iter().filter(|alert| alert.is_about_a_track());
         let mut troubles: Vec<_> = alerts.map(|alert| words::sentence(&words::alert(alert))).collect();
         troubles.extend(overview.unreverted.iter().map(|group| group.text.clone()));
-        let (idle, unsure): (Vec<_>, Vec<_>) =
-            fleet.boats.iter().filter(|boat| boat.no_model).partition(|boat| {
-                boat.no_fallback == Some(Waiting::Stopped) && boat.unreverted_from().next().is_none()
-            });
+        let (idle, unsure): (Vec<_>, Vec<_>) = fleet
+            .boats
+            .iter()
+            .filter(|boat| boat.no_model)
+            .partition(|boat| boat.no_fallback == Some(Waiting::Stopped));
         for (boats, what) in [(idle.len(), "runs"), (unsure.len(), "is confirmed")] {
             troubles.extend((boats > 0).then(|| format!("No model {what} on {}.", words::boats(boats))));
         }
