@@ -1,4 +1,4 @@
-//! Visits every state that the launcher can reach between runs, with three releases of the program and one of the config.
+//! Visits every state that the launcher can reach between runs, with three releases of the program and two of the config.
 //!
 //! From each state it plays every way in which a run can go, under every outcome of verification. It cuts the power after
 //! each event, and then tries each content that the disk could have, since any write that was not awaited may be lost.
@@ -14,7 +14,7 @@ use driftnet_launcher::{
 
 fn releases() -> Vec<Slot> {
     let of = |kind| move |name: &str| Slot { kind, name: name.into() };
-    ["p2", "p3", "p4"].map(of(Kind::Program)).into_iter().chain(["c2"].map(of(Kind::Config))).collect()
+    ["p2", "p3", "p4"].map(of(Kind::Program)).into_iter().chain(["c2", "c3"].map(of(Kind::Config))).collect()
 }
 
 /// The machine between two runs, and the trial that the last run asked for.
@@ -131,7 +131,7 @@ fn every_history_is_safe() {
     println!("{} states", seen.len());
     assert!(
         seen.iter()
-            .any(|(slots, ..)| slots.kept.len() == 3 && slots.attempts.iter().any(|it| it.are_used_up()))
+            .any(|(slots, ..)| slots.kept.len() == 4 && slots.attempts.iter().any(|it| it.are_used_up()))
     );
 }
 

@@ -127,6 +127,9 @@ pub struct FleetSettings {
     /// How often each boat runs its `health` command.
     #[serde(default = "default_sample_every")]
     pub sample_every: Span,
+    /// Whether a simulated shore's wall clock runs on through a restart. Otherwise it reads zero at each start.
+    #[serde(default)]
+    pub shore_keeps_time: bool,
     /// The standard deviation of the fixed offsets in the boats' scores.
     #[serde(default)]
     pub score_spread: f64,

@@ -37,13 +37,13 @@ impl Daemon {
         credentials: Option<Credentials>,
         [disk, second]: [&Arc<MemoryDisk>; 2],
         now: Time,
+        unix_s: u64,
         world: &World,
     ) -> Result<Self, StoreError> {
         let remembered = Remembered::read(&**second).unwrap_or_default();
         let (store, contents) =
             Store::open_with(disk.clone(), world.math.clone(), Some(second.clone()), remembered)?;
-        // Shore's wall clock reads zero at each start.
-        let node = Station::new(settings, credentials, contents, now, 0);
+        let node = Station::new(settings, credentials, contents, now, unix_s);
         Ok(Self {
             node,
             lanes: Lanes::new(store, disk.clone(), second.clone(), world.processor),

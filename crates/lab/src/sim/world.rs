@@ -33,6 +33,7 @@ pub(super) struct World {
     pub processor: Processor,
     pub transfer: driftnet_node::transfer::Config,
     pub kept_deltas: usize,
+    pub shore_keeps_time: bool,
     /// Whether the radio ever flips bits.
     pub corrupts: bool,
     pub math: Arc<SharedMath>,
@@ -67,6 +68,7 @@ impl World {
             processor: Processor::new(&scenario.fleet),
             transfer: scenario.transfer.clone(),
             kept_deltas: scenario.fleet.keep.deltas(),
+            shore_keeps_time: scenario.fleet.shore_keeps_time,
             corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),
             load_times: scenario

@@ -128,6 +128,14 @@ fn canaries_that_keep_restarting_do_not_outvote_those_that_are_low() {
     assert!(recalled_beside_restarts(5, 600).is_some_and(|at| at < 90));
 }
 
+/// An open bug: see journal/362-the-old-demands.md. The test above is its ceiling.
+#[test]
+#[should_panic(expected = "the recall took")]
+fn five_that_are_low_beside_them_recall_within_a_minute() {
+    let seconds = recalled_beside_restarts(5, 600).unwrap();
+    assert!(seconds < 60, "the recall took {seconds} s");
+}
+
 #[test]
 fn three_cold_detectors_recall_nothing_though_four_canaries_keep_restarting() {
     assert_eq!(recalled_beside_restarts(3, 120), None, "a good release was recalled");
@@ -157,4 +165,24 @@ fn two_boats_of_four_recall_a_release_only_if_another_cannot_speak_for_it() {
 #[should_panic(expected = "a good release was recalled")]
 fn two_liars_in_a_stage_of_four_recall_nothing_though_a_third_boat_keeps_restarting() {
     assert!(!when_two_of_four_fall(true), "a good release was recalled");
+}
+
+/// An open bug: see journal/362-the-old-demands.md. Shore does not draw another boat in place of a dead canary.
+#[test]
+#[should_panic(expected = "a small stage passed with a boat missing")]
+fn a_stage_of_five_passes_only_once_five_boats_have_run_the_release() {
+    let ran_it = |dead: usize| {
+        let mut sea = Sea::rolling_out(plan(&[2.5, 25.0, 100.0]));
+        sea.dead = set(&sea.canaries()[..dead]);
+        sea.reaches(25.0, 30 * MINUTE, well).then(|| {
+            let earlier = (0..).map(|stage| sea.cohort(stage)).take_while(|boats| boats.len() < 50);
+            earlier.last().unwrap().len() - dead
+        })
+    };
+    let ran = [1, 2].map(ran_it);
+    assert!(ran.iter().flatten().all(|&boats| boats >= 4), "the bug has grown: {ran:?}");
+    assert!(
+        ran.iter().flatten().all(|&boats| boats >= 5),
+        "a small stage passed with a boat missing: {ran:?}"
+    );
 }

@@ -136,6 +136,7 @@ fn the_duty_cycle_keeps_a_jammed_relay_under_two_copies() {
     };
     let (with, without) = (copies(true), copies(false));
     assert!(with <= 2.0 && without > 2.0, "{with} copies with it, and {without} without");
+    assert_costs(1.15, without / with);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Holds and logs that shore orders, over four hops that each lose 30% of their frames.
 
-use driftnet_lab::history::Happening;
+use driftnet_lab::{director::Outcome, history::Happening, scenario::Scenario, sim};
 
-use crate::simulated::{RADIOS, Run, event, release};
+use crate::simulated::{RADIOS, Run, event, release, scenario};
 
 fn on_both_radios(events: &[String], expect: &str, check: impl Fn(&Run)) {
     for (radio, seed) in RADIOS.into_iter().flat_map(|radio| [(radio, 1), (radio, 2)]) {
@@ -56,9 +56,8 @@ fn a_hold_is_ended_early_and_puts_off_no_rollback() {
     });
 }
 
-#[test]
-fn both_orders_wait_for_a_boat_that_is_away_while_shore_restarts() {
-    let events = [
+fn away_while_shore_restarts() -> [String; 7] {
+    [
         at(0, "cut", "boats = 'boat12'"),
         at(1, "hold", "boats = 'boat12'\nfor = '12m'"),
         at(1, "logs", "boats = 'all'"),
@@ -66,9 +65,27 @@ fn both_orders_wait_for_a_boat_that_is_away_while_shore_restarts() {
         at(300, "power-cut", "boats = 'shore'"),
         at(330, "start", "boats = 'shore'"),
         at(400, "heal", ""),
-    ];
-    on_both_radios(&events, "running = 2", |run| {
-        // A simulated shore loses its wall clock at a restart, so the hold may last its length from when the boat hears it.
+    ]
+}
+
+#[test]
+fn a_hold_ends_on_time_for_a_boat_that_is_away_while_shore_restarts() {
+    for (radio, seed) in RADIOS.into_iter().flat_map(|radio| [(radio, 1), (radio, 2)]) {
+        let mut story =
+            scenario(&format!("{radio}\nloss = 0.3"), &away_while_shore_restarts(), "running = 2");
+        story.fleet.shore_keeps_time = true;
+        let Outcome { report, history } =
+            sim::run(&Scenario { seed, ..story }, sim::Options::default()).unwrap();
+        assert!(report.passed(), "{report}");
+        let switched = activations(&Run { report, history }, "boat12", 2)[0];
+        assert!((720.0..750.0).contains(&switched), "{switched}");
+    }
+}
+
+#[test]
+fn both_orders_wait_for_a_boat_that_is_away_while_shore_restarts() {
+    on_both_radios(&away_while_shore_restarts(), "running = 2", |run| {
+        // This shore loses its wall clock at a restart, so the hold may last its length from when the boat hears it.
         assert!((720.0..1120.0).contains(&activations(run, "boat12", 2)[0]));
         assert!(matches!(logs_of(run, "boat12")[..], [400.0..700.0]));
         for boat in (1..=11).map(|number| format!("boat{number}")) {

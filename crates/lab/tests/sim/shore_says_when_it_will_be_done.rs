@@ -89,8 +89,9 @@ fn assert_ranges_hold(deliveries: impl Iterator<Item = (Scenario, Version)>) -> 
     }
     let (right, width) = (right / shown, width / shown);
     println!("shown {shown:.3} of the time, right {right:.3}, and {width:.2} of the whole time wide");
-    assert!(right >= 0.95, "the range was wrong too often");
     assert!(shown >= 0.7 && width < 1.0, "the range said too little");
+    assert!(right >= 0.7, "the range was worse than its known limit");
+    assert!(right >= 0.95, "the range was wrong too often");
     watched
 }
 

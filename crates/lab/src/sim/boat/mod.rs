@@ -41,7 +41,7 @@ use crate::{
     seed::{Dice, dice, shifted_dice},
     sickness::{self, Weather},
     signer::{StationRole, key},
-    units::Micros,
+    units::{Micros, SECOND},
 };
 
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
@@ -280,6 +280,7 @@ impl Boat {
             self.role.credentials.clone(),
             [&self.disk, &self.second],
             self.time(),
+            if world.shore_keeps_time { self.now / SECOND } else { 0 },
             world,
         ) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
