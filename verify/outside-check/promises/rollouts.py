@@ -67,9 +67,9 @@ def only_an_ailing_boat_is_called_unhealthy(r: Record) -> Cases:
                 e.version == a.version for e in r.all("fussy", boat)
             )
             ailing |= any(on < a.t and off > since for version in r.sick for on, off in r.ran(boat, version))
-            # The manual counts crashes as faults of the version. One kill alone must not make a boat
+            # The manual counts crashes as faults of the version. Two kills alone must not make a boat
             # unhealthy.
-            ailing |= len(r.faults(boat, ["down"], since, a.t)) >= 2
+            ailing |= len(r.faults(boat, ["down"], since, a.t)) >= 3
             others = [f.what for f in r.faults(boat, ["paused", "down", "corrupt", *UNWRITABLE], since, a.t)]
             yield (
                 ailing,
