@@ -12,6 +12,10 @@ used to pause.
 **Fix.** A rollout waits for a stage that is being saved, whoever ordered that, and is checked afterwards. A rollout under
 way also keeps its labels, so it pauses if a stage with other labels comes from elsewhere.
 
+**What failed.** At first the rollout also waited for a stage of shore's own whose entry was not yet committed. A new plan
+must void such a stage, and `nor_does_it_leave_after_an_abort_a_new_plan_or_a_restore` failed. The wait for shore's own
+stage now begins at the commit.
+
 **Tests.** `a_rollout_is_checked_against_a_stage_that_is_on_its_way_to_the_disk` and
 `a_labelled_rollout_does_not_widen_an_unlabelled_stage_from_elsewhere`, in `parts`. Both fail without the fix.
 

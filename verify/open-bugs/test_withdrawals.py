@@ -8,7 +8,7 @@ from harness.daemons import launch, start, stop
 from harness.detectors import STEADY
 from harness.fleets import configure, fleet, make_stations
 from harness.models import model
-from harness.network import shell
+from harness.network import out_of_range, shell
 from harness.outcome import demand, needs_released, slow, until
 from harness.setting import CONTROL, FLEET, TOP, not_upgraded
 from harness.status import running, status
@@ -118,3 +118,40 @@ def test_a_rotation_loses_the_labels_that_an_old_shore_staged():
     must("import", FLEET / "amendments", "--withdraw")
     staged = stage_for_all(2)
     demand("brant" not in staged.text, f"`stage` gave {staged}")
+
+
+@slow
+@needs_released
+def test_a_reused_number_clears_a_boat_on_the_withdrawn_release():
+    """A boat that runs a withdrawn release must stay listed, though another release has taken its number.
+
+    In the control, that release has the next number."""
+
+    def is_listed():
+        return "auk" in str(status()["overview"]["unreverted"])
+
+    fix = 3 if CONTROL else 2
+    fleet("auk", "brant", "coot", started=False)
+    not_upgraded.update(["shore", "."])
+    start("shore", "auk", "brant", "coot")
+    publish(model("bad"), "--yes")
+    stage_for_all(2)
+    assert until(lambda: running("auk") == 2, 90), "auk did not take version 2"
+    out_of_range("auk")
+    must("rollback", 2)
+    keys = rotate("release", "--withdraw", 2)
+    must("import", FLEET / "amendments", "--withdraw")
+    publish(model("fix"), "--yes", "--version", fix, key=keys["release"])
+    stop("shore")
+    not_upgraded.clear()
+    start("shore")
+    stage_for_all(fix)
+    time.sleep(40)
+    assert is_listed(), "shore did not list auk"
+    bad = status("auk")["releases"][0]["id"]
+    out_of_range("auk", ends=("sport",))
+    time.sleep(70)
+    out_of_range("auk", ends=("dport",))
+    until(lambda: not is_listed(), 90)
+    runs_it = running("auk") == 2 and any(it["id"] == bad for it in status("auk")["releases"])
+    demand(is_listed() or not runs_it, f"auk is listed: {is_listed()}, and runs the bad release: {runs_it}")

@@ -21,9 +21,11 @@ def own_network(station: str) -> int:
     return holder.pid
 
 
-def out_of_range(*names: str) -> None:
-    """Puts these stations on loopback, and no others, out of everyone's range."""
+def out_of_range(*names: str, ends: tuple[str, ...] = ("sport", "dport")) -> None:
+    """Puts these stations on loopback, and no others, out of everyone's range.
+
+    With only the end `sport` they still hear, and with only `dport` they are still heard."""
     rules = ["table inet fault", "delete table inet fault", "table inet fault {"]
     rules += ["chain input {", "type filter hook input priority 0"]
-    rules += [f"udp {end} {ports[name]} drop" for name in names for end in ("sport", "dport")]
+    rules += [f"udp {end} {ports[name]} drop" for name in names for end in ends]
     subprocess.run(["nft", "-f", "-"], input="\n".join([*rules, "}", "}\n"]), text=True, check=True)

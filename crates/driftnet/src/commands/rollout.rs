@@ -252,16 +252,19 @@ fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
 /// A stage that is signed already keeps the rules that it was signed with.
 fn warn_of_other_rules(fleet: &FleetView, version: Version, plan: &Plan) {
     if let Some(trial) = fleet.trial_of(version).filter(|trial| trial.watch != plan.watch) {
-        let command = match plan.stages.last() > Some(&trial.percent) {
-            true => format!("rollout {version} promote"),
-            false => format!("stage {version} --percent {}%", trial.percent),
+        let flag = fleet.track.flag();
+        let which = if plan.stages.last() > Some(&trial.percent) {
+            format!("`driftnet rollout {version} promote{flag}` signs now")
+        } else if trial.held_back.is_empty() {
+            format!("`driftnet stage {version} --percent {}%{flag}` signs now", trial.percent)
+        } else {
+            "shore signs when the holdback ends".into()
         };
         warn(format_args!(
             "Warning: the stage of {}% keeps its soak of {}, and the metrics and drops that it was signed with. The \
-             new ones apply from the next stage, which `driftnet {command}{}` signs now.",
+             new ones apply from the next stage, which {which}.",
             trial.percent,
             format_duration(trial.watch.soak()),
-            fleet.track.flag(),
         ));
     }
 }

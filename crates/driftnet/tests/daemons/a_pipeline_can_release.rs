@@ -347,3 +347,32 @@ fn the_rules_of_a_backup_give_way_to_those_of_a_later_stage() {
     harbour.at_shore("rollout 2 promote");
     assert_eq!(trial(&harbour)["watch"], rules);
 }
+
+#[test]
+fn new_rules_come_with_no_advice_that_would_end_the_holdback() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100 --hold-back 20");
+    harbour.wait_until("a boat is held", || {
+        harbour.status("shore")["fleet"]["trial"]["held_back"][0].is_number()
+    });
+    let said = harbour.warnings(&format!("rollout 2 --drop 0.01 {SHORE}"));
+    assert!(said.contains("when the holdback ends") && !said.contains("driftnet stage"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "held back with no model")]
+fn a_tracks_first_model_is_held_back_from_no_boat() {
+    let boats = Vec::from_iter((1..=20).map(|it| format!("boat{it}")));
+    let mut harbour = Harbour::new(&Vec::from_iter(boats.iter().map(String::as_str)));
+    harbour.start("shore");
+    harbour.start("boat1");
+    harbour.ok("new-track sorter --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    harbour.at_shore(&format!("publish model1 --version 2 --track sorter {KEY}"));
+    harbour.at_shore("rollout 2 --stages 100 --track sorter");
+    let status = || harbour.at_shore("status --json --track sorter");
+    let trial = || serde_json::from_str::<Value>(&status()).unwrap()["fleet"]["trial"].take();
+    harbour.wait_until("the stage is signed", || trial()["percent"] == 100.0);
+    assert!(trial()["held_back"][0].is_null(), "a boat is held back with no model");
+}

@@ -36,7 +36,7 @@ pub(crate) struct Desk {
     pub queue: Queue,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
-    /// Whether a stage has been signed since the disk was last idle, so that the ledger may still lack it.
+    /// Whether the ledger may still lack a stage that no order can overtake any more.
     is_saving_a_stage: bool,
     /// How many entries in a row were made while the disk took no writes.
     unsaved: u32,

@@ -44,13 +44,13 @@ impl Shore {
     pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
         let (mut entry, ticket) = (self.entry_for(&record, by, Some(ticket)), Some(ticket));
         let is_lone_stage = self.cluster.is_none() && matches!(record.content, Content::Stage(_));
-        self.desk.is_saving_a_stage |= is_lone_stage;
         if is_lone_stage && by == Author::Shore {
             // A pause must be able to overtake this stage. So the stage stays inside its entry until that is committed,
             // where no restart takes it for a record and sends it.
             entry.basis.stage = Some(record.bytes.clone());
             self.append(Some(self.revision), Proposal { entry, record: None, ticket });
         } else {
+            self.desk.is_saving_a_stage |= is_lone_stage;
             self.append(None, Proposal { entry, record: Some(record), ticket });
         }
     }
@@ -95,6 +95,7 @@ impl Shore {
         let Some(record) = record.filter(|it| is_live(it) && ledger.record(it.id.into()).is_none()) else {
             return false;
         };
+        self.desk.is_saving_a_stage = self.cluster.is_none();
         self.node.save_order(Noted { record: Some(record), note: None }, Urgency::Committed, None);
         self.node.review_now(self.now);
         true
