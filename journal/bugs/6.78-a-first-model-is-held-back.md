@@ -8,7 +8,9 @@ had none. `status` named them and alerted, and `stage --percent 100` is the way 
 **Cause.** Shore holds boats back even if their old version stands for no model. Only a healthy verdict ends a holdback, and
 a first model has no earlier scores by which to earn one.
 
-**Why it is open.** No fix has been tried. Such a rollout should hold nobody back, but the code that recognises the
-placeholder lies in the program's crate, where the rollout cannot call it.
+**Fix.** On a track that began with no model, there is no usual holdback unless an older live version is staged to 100%. A
+share that the operator names with `--hold-back` still counts.
 
-**Test.** `a_tracks_first_model_is_held_back_from_no_boat`, in `daemons`, is expected to fail.
+**Test.** `a_tracks_first_model_is_held_back_from_no_boat`, in `daemons`. It fails without the fix.
+
+**Cost.** If that older version was only for some labels, a boat with no model can still be held back.

@@ -361,7 +361,6 @@ fn new_rules_come_with_no_advice_that_would_end_the_holdback() {
 }
 
 #[test]
-#[should_panic(expected = "held back with no model")]
 fn a_tracks_first_model_is_held_back_from_no_boat() {
     let boats = Vec::from_iter((1..=20).map(|it| format!("boat{it}")));
     let mut harbour = Harbour::new(&Vec::from_iter(boats.iter().map(String::as_str)));
@@ -375,4 +374,8 @@ fn a_tracks_first_model_is_held_back_from_no_boat() {
     let trial = || serde_json::from_str::<Value>(&status()).unwrap()["fleet"]["trial"].take();
     harbour.wait_until("the stage is signed", || trial()["percent"] == 100.0);
     assert!(trial()["held_back"][0].is_null(), "a boat is held back with no model");
+    harbour.write_model(3);
+    harbour.at_shore(&format!("publish model3 --version 3 --track sorter {KEY}"));
+    harbour.at_shore("rollout 3 --stages 100 --track sorter");
+    harbour.wait_until("the next version holds boats back", || trial()["held_back"][1].is_number());
 }

@@ -2,7 +2,7 @@
 //!
 //! Each setting is as the operator last named it. If the log does not say, it is as the newest stage has it, or else the default.
 
-use driftnet_release::{Member, Roster, Stage, Version};
+use driftnet_release::{Member, Release, Roster, Stage, Version};
 
 use crate::{
     orders::{Named, Pick, Picks, Plan, Refusal, Rollout, Watch},
@@ -47,6 +47,10 @@ impl Shore {
         let signed = newest.map(|it| (Watch::of(&it.plan), picks_of(it, &self.credentials.roster(ledger))));
         let (watch, picks) = signed.unwrap_or_default();
         let mut plan = named.applied_to(watch, picks);
+        // Boats with no model are no comparison, so the usual holdback needs an older version that reached them.
+        let is_first_model = ledger.factory().model == Release::blank().model
+            && !ledger.staged().any(|(release, stage)| release.version < version && stage.percent == 100.0);
+        plan.hold_back.take_if(|held| is_first_model && held.percent.is_none());
         if plan.picks.pin.len() + plan.picks.exclude.len() > 0 {
             // An earlier order's boat may since have been revoked, relabelled, or taken in by the last stage.
             let mut audience = self.selected(version, &plan.picks.labels);
