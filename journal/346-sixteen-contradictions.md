@@ -19,5 +19,5 @@ Where only the words changed, the weaker statement was the true one, and any fau
 | 12 | Clocks | No record depends on one. Holds and the holdback are timed by shore's. | Words | A length of time needs a clock, and a hold never delays a rollback. |
 | 13 | A read-only disk | The revert is repeated every 15 to 20 seconds, so a restarted detector can run the model for 26. | Neither | The second figure includes the revert itself. `guard` closes the gap. |
 | 14 | A full disk | The boat reverts as usual, except on ZFS or under a btrfs snapshot. | Both | The reserve now works on btrfs. Where freeing a file frees no room, none can. |
-| 15 | Alert rules | They fire when shore notifies. | Product | [Two rules were late or missing](bugs/14.60-two-rules-lag-behind-shore.md). |
+| 15 | Alert rules | They fire when shore notifies. | Product | [Two rules were late or missing](bugs/14.62-two-rules-lag-behind-shore.md). |
 | 16 | The list in `verify` | Its 51 is about a hold that names no boats. Its 5, 52, 96, 112 and 232 stand as written. | Words | Each of those five names the bugs and limits that break it, and is not weakened to fit them. |

@@ -66,6 +66,7 @@ impl Station {
             factory: FLEET.factory.release.clone(),
             tracks: Vec::new(),
             has_run: true,
+            is_inherited: false,
             short_starts: 0,
             is_planned_start: false,
             slowest_load_s: 0,

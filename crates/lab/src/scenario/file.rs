@@ -185,7 +185,10 @@ fn nest<'a>(event: &Spanned<DeValue<'a>>, text: &str) -> Result<Spanned<DeValue<
     let name = action.get_ref().as_str().with_context(|| format!("line {line}: `do` must be a string"))?;
     let trigger: DeTable =
         ["at", "when", "after", "ended"].iter().filter_map(|&key| keys.remove_entry(key)).collect();
-    ensure!(trigger.len() == 1, "line {header}: the event needs exactly one of `at`, `when` and `after`");
+    ensure!(
+        trigger.len() == 1,
+        "line {header}: the event needs exactly one of `at`, `when`, `after` and `ended`"
+    );
 
     let entry = |key: &str, value| {
         (Spanned::new(span.clone(), key.to_owned().into()), Spanned::new(span.clone(), value))
