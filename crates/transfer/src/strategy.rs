@@ -143,7 +143,7 @@ pub trait Air {
     /// When a symbol may next be sent without running into a control slot, or into the air left to a rollback.
     fn clear_at(&self) -> Time;
 
-    /// When a cap next has room for what can wait, after all that this station has sent and heard.
+    /// When a cap next has room for a pulled symbol, after all that this station has sent and heard.
     fn room_at(&self) -> Time;
 
     /// A moment in the next control slot that is open to all, or now if there is none.

@@ -16,14 +16,19 @@ const OF_THE_CAP: f64 = 0.35;
 /// A schedule's rests bound its symbols. Other frames may spend this part of what its spells leave of the cap.
 const OF_WHAT_SPELLS_LEAVE: f64 = 0.6;
 
-pub(super) struct Account(TokenBucket);
+pub(super) struct Account {
+    air: TokenBucket,
+    /// Whether another station's symbol has been heard since this one last sent its own.
+    has_a_rival: bool,
+}
 
 impl Account {
     pub fn new() -> Self {
-        Self(TokenBucket::new(timers::ACCOUNT_SAVINGS))
+        Self { air: TokenBucket::new(timers::ACCOUNT_SAVINGS), has_a_rival: false }
     }
 
     pub fn charge(&mut self, now: Time, radio: &Radio, len: usize, is_symbol: bool, has_schedule: bool) {
+        self.has_a_rival |= is_symbol;
         let counts = is_kept(radio) && !(is_symbol && has_schedule);
         // The debt is bounded, so that the account recovers soon after a liar stops.
         if counts && self.room_at() <= now + CAP_WINDOW {
@@ -31,21 +36,33 @@ impl Account {
                 true => (radio.share - radio.duty().get()) * OF_WHAT_SPELLS_LEAVE,
                 false => radio.share * OF_THE_CAP,
             };
-            self.0.overdraw(now, radio.bare_airtime(len).div_f64(allowed));
+            self.air.overdraw(now, radio.bare_airtime(len).div_f64(allowed));
         }
+    }
+
+    /// Charges a symbol that this station sends.
+    pub fn charge_own_symbol(&mut self, now: Time, radio: &Radio, len: usize, has_schedule: bool) {
+        self.charge(now, radio, len, true, has_schedule);
+        self.has_a_rival = false;
     }
 
     /// Leaves no room for the span that a cap is judged by.
     pub fn reserve(&mut self, now: Time, radio: &Radio) {
         if is_kept(radio) {
-            self.0.refill();
-            self.0.overdraw(now, timers::ACCOUNT_SAVINGS + CAP_WINDOW);
+            self.air.refill();
+            self.air.overdraw(now, timers::ACCOUNT_SAVINGS + CAP_WINDOW);
         }
     }
 
     /// When the account is next in credit.
     pub fn room_at(&self) -> Time {
-        self.0.ready_at()
+        self.air.ready_at()
+    }
+
+    /// When there is next room for a pulled symbol. A crowd's talk alone can keep the account overdrawn, so there is
+    /// always room for one sender at a pull's own pace.
+    pub fn room_for_a_pull_at(&self) -> Time {
+        if self.has_a_rival { self.room_at() } else { Time::default() }
     }
 }
 
@@ -70,6 +87,18 @@ mod tests {
     fn a_flood_is_forgotten_once_it_has_left_the_caps_window() {
         let debt = room_after_a_flood(RadioKind::Channel, 0.5) - Time(0);
         assert!((CAP_WINDOW..CAP_WINDOW + seconds(1)).contains(&debt));
+    }
+
+    #[test]
+    fn a_pull_gives_way_to_another_sender_but_not_to_talk_alone() {
+        let radio = Radio { kind: RadioKind::Channel, bits_per_second: 100_000, share: 0.2 };
+        let mut account = Account::new();
+        (0..100).for_each(|_| account.charge(Time(0), &radio, MAX_DATAGRAM, false, false));
+        assert_eq!(account.room_for_a_pull_at(), Time(0));
+        account.charge(Time(0), &radio, MAX_DATAGRAM, true, false);
+        assert!(account.room_for_a_pull_at() >= Time(0) + CAP_WINDOW);
+        account.charge_own_symbol(Time(0), &radio, MAX_DATAGRAM, false);
+        assert_eq!(account.room_for_a_pull_at(), Time(0));
     }
 
     #[test]

@@ -122,7 +122,7 @@ impl Egress {
     ) {
         self.saw_symbol(now);
         let datagram = self.sealer.symbol(chunk, symbol, is_floor);
-        self.count(now, datagram.datagram_size(), true);
+        self.account.charge_own_symbol(now, &self.radio, datagram.datagram_size(), self.slots.is_some());
         self.transmit(now, Class::Control, to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.
         self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * RADIO_QUEUE_FRAMES);
@@ -204,9 +204,9 @@ impl Egress {
         self.account.charge(now, &self.radio, len, is_symbol, self.slots.is_some());
     }
 
-    /// When that account next has room for what can wait.
-    pub fn room_at(&self) -> Time {
-        self.account.room_at()
+    /// When that account next has room for a pulled symbol.
+    pub fn room_for_a_pull_at(&self) -> Time {
+        self.account.room_for_a_pull_at()
     }
 
     /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
@@ -227,7 +227,7 @@ impl Egress {
     pub(super) fn put_off(&mut self, now: Time, class: Class) -> Option<Time> {
         match self.is_metered() {
             true => Some(Time::NEVER),
-            false => (now < self.room_at()).then(|| self.spread(self.room_at(), class)),
+            false => (now < self.account.room_at()).then(|| self.spread(self.account.room_at(), class)),
         }
     }
 }
