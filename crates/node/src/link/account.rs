@@ -18,17 +18,19 @@ const OF_WHAT_SPELLS_LEAVE: f64 = 0.6;
 
 pub(super) struct Account {
     air: TokenBucket,
-    /// Whether another station's symbol has been heard since this one last sent its own.
-    has_a_rival: bool,
+    /// When another station's symbol was last heard, unless this station has since found itself the only sender.
+    rival_heard_at: Option<Time>,
 }
 
 impl Account {
     pub fn new() -> Self {
-        Self { air: TokenBucket::new(timers::ACCOUNT_SAVINGS), has_a_rival: false }
+        Self { air: TokenBucket::new(timers::ACCOUNT_SAVINGS), rival_heard_at: None }
     }
 
     pub fn charge(&mut self, now: Time, radio: &Radio, len: usize, is_symbol: bool, has_schedule: bool) {
-        self.has_a_rival |= is_symbol;
+        if is_symbol {
+            self.rival_heard_at = Some(now);
+        }
         let counts = is_kept(radio) && !(is_symbol && has_schedule);
         // The debt is bounded, so that the account recovers soon after a liar stops.
         if counts && self.room_at() <= now + CAP_WINDOW {
@@ -40,10 +42,11 @@ impl Account {
         }
     }
 
-    /// Charges a symbol that this station sends.
+    /// Charges a symbol that this station sends. Few of a rival's may get through, so it is remembered for a cap's whole window.
     pub fn charge_own_symbol(&mut self, now: Time, radio: &Radio, len: usize, has_schedule: bool) {
+        let rival_heard_at = self.rival_heard_at.filter(|&at| now - at < CAP_WINDOW);
         self.charge(now, radio, len, true, has_schedule);
-        self.has_a_rival = false;
+        self.rival_heard_at = rival_heard_at;
     }
 
     /// Leaves no room for the span that a cap is judged by.
@@ -62,7 +65,7 @@ impl Account {
     /// When there is next room for a pulled symbol. A crowd's talk alone can keep the account overdrawn, so there is
     /// always room for one sender at a pull's own pace.
     pub fn room_for_a_pull_at(&self) -> Time {
-        if self.has_a_rival { self.room_at() } else { Time::default() }
+        if self.rival_heard_at.is_some() { self.room_at() } else { Time::default() }
     }
 }
 
@@ -96,8 +99,9 @@ mod tests {
         (0..100).for_each(|_| account.charge(Time(0), &radio, MAX_DATAGRAM, false, false));
         assert_eq!(account.room_for_a_pull_at(), Time(0));
         account.charge(Time(0), &radio, MAX_DATAGRAM, true, false);
-        assert!(account.room_for_a_pull_at() >= Time(0) + CAP_WINDOW);
         account.charge_own_symbol(Time(0), &radio, MAX_DATAGRAM, false);
+        assert!(account.room_for_a_pull_at() >= Time(0) + CAP_WINDOW);
+        account.charge_own_symbol(Time(0) + CAP_WINDOW, &radio, MAX_DATAGRAM, false);
         assert_eq!(account.room_for_a_pull_at(), Time(0));
     }
 
