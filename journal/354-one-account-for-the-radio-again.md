@@ -6,7 +6,7 @@
 
 | While the account is overdrawn | What happens | The bound, since a liar can overdraw it |
 |---|---|---|
-| A pulled symbol | It is put off by a rest. | Seven rests |
+| A pulled symbol, if another sender has lately been heard | It is put off by a rest. | Seven rests |
 | A report that is no alarm, or a full reminder | It waits for room. | A moment that each frame draws, within the time for a full frame from every neighbour |
 | Rollbacks, alarms, hellos, the exchange of records, route adverts | Nothing | |
 
@@ -14,6 +14,7 @@ A new rollback overdraws the account for ten seconds, which reserves room for it
 
 **What differs from the first attempt.** It doubled the wait between a boat's reports. That does nothing when a whole crowd has been quiet and then reports at once, which is how the cap was broken. A drawn moment spreads those first frames.
 We first counted the wait from when the account was overdrawn, but a liar could have restarted it for ever. So it is counted from when the frame was due.
+At first a lone pull gave way too, and [a crowd's talk then held up a release](bugs/20.56-talk-alone-holds-up-a-pull.md). The table and the costs below were measured before that was mended.
 
 | Story | Cap | Over it before | Worst | Over it now | Worst |
 |---|--:|--:|--:|--:|--:|
@@ -28,6 +29,6 @@ We first counted the wait from when the account was overdrawn, but a liar could 
 The second and third rows were measured before reminders gave way too, and with three rests. Three rests let 30139882 reach 41%.
 
 **Cost,** under a cap only. Among the sixty canaries, 20 kB takes 500 to 600 s where it took 330 to 440. The recall among 24 boats settles after 126 to 268 s, for 121 to 229.
-A report on links waits up to 30 ms for each neighbour at 2 Mbps under 0.2, and made-up names stretch that. A liar that fills a third of the cap makes pulls near it eight times slower, though not the floor.
+A report on links waits up to 30 ms for each neighbour at 2 Mbps under 0.2, and made-up names stretch that. A liar that fills a third of the cap, and sends some symbols, makes pulls near it eight times slower, though not the floor.
 
 **What it does not cover.** It sees only frames that are decoded, and it does not slow a probe, the floor or an inventory. See [20.52](bugs/20.52-two-parts-of-a-fleet-break-the-cap.md) to [20.55](bugs/20.55-recalls-and-reports-on-the-slowest-radio.md).

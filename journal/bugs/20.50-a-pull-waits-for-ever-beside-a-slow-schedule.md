@@ -14,7 +14,7 @@ The floor had a rule for this, and pull lacked it.
 | Before | 2 of 16 | 4,400 s |
 | With [the account](../354-one-account-for-the-radio-again.md) alone | 3 of 4 | |
 | With both, and symbols put off by three rests | 0 of 16 | 4,400 s |
-| With both, and seven rests, as shipped | 1 of 12 | 5,500 s |
+| With both, and seven rests, before [20.56](20.56-talk-alone-holds-up-a-pull.md) was mended | 1 of 12 | 5,500 s |
 
 **Test.** `a_pull_goes_on_where_no_spell_is_long_enough_for_a_symbol`.
 
