@@ -14,10 +14,10 @@ The outside check's excuses were taken out in a copy, which then judged the twel
 | `every_history_is_safe` | Two releases of the config, and four kept slots. | It passes, in 732 s on a busy machine. | Restored. |
 | `both_orders_wait_for_a_boat_that_is_away_…` | The hold ends by 750 s. | It does on four shifts, once the simulated shore has a wall clock. | Restored as `a_hold_ends_on_time_for_a_boat_that_is_away_…`, with the lab's new `shore_keeps_time`. The other test keeps the shore that loses its clock. |
 | The package's first boot | 200 s. | Not run. | It stays at 500 s. That limit ends a hang, and rose when the boot gained a whole upgrade of the program. |
-| The flood's memory | 16,000 kB in all. | 20,096 kB on a channel, of which 8,668 are mapped files and 11,428 are data. When the old test [last passed](179-are-the-changed-tests-as-strict.md), the data were 11,444 kB. | The old test was wrong, since it measured the test program's own pages. Its equivalent is about 11,600 kB of data, which is met with only 1.5% to spare, so 12,000 stays. |
+| The flood's memory | 16,000 kB in all. | 20,096 kB on a channel, of which 8,668 are mapped files and 11,428 are data. When the old test [last passed](179-are-the-changed-tests-as-strict.md), the data were 11,444 kB. | **Still eased.** The old test measured the test program's own pages too. Its equivalent is about 11,600 kB of data, which is met with only 1.5% to spare, so 12,000 stays. |
 | An import's memory | 32 MB in all. | About 30 MB on a busy machine, of which 24 are mapped files. An idle one [gave 35 to 39](230-are-the-changed-tests-as-strict.md). | The old test was wrong in the same way. It left about 23 MB for data, and the present one leaves 20. |
 | The demo | The first rollout is over in 55 s. | 57 to 103 s on 24 seeds, with a median of 65 s. | **Open,** as `short_soaks_make_a_short_rollout`, with ceilings of 80 s for the median and 200 s for the worst. |
-| The swarm's storms | A storm may fall on the last release, and recalls nothing. | 21 mixed stories, with storms drawn by the old rule but other dice, had no complaint. Earlier, 9 of 300 had failed. | The old test was wrong. That release is staged for every boat at once, where a fall must recall. `a_storm_in_the_soak_of_a_release_that_was_staged_for_every_boat_…` is the expected failure. |
+| The swarm's storms | A storm may fall on the last release, and recalls nothing. | 21 mixed stories, with storms drawn by the old rule but other dice, had no complaint. Earlier, 9 of 300 had failed. | **Open.** That release is staged for every boat at once, where any fall recalls. `a_storm_in_the_soak_of_a_release_that_was_staged_for_every_boat_…` is the expected failure. |
 | The swarm's seed 3000000039 | It settles in 1,800 s. | 2,644 s. | **Open.** It is excused only if it settles before its story ends. |
 | Outside check: a late sickness | A recall in 330 s with no holdback. | Not played. | Already restored, as `…_is_recalled_with_no_holdback`. |
 | Outside check: a healthy stage | No boat is missing from a stage of under nine. | No record breaks it in 40 cases. But a simulated stage of five passes with one dead canary, and no other is drawn. | **Open,** as `a_stage_of_five_passes_only_once_five_boats_have_run_the_release`, with a floor of four. The checker keeps the figure of promise 268. |
@@ -26,7 +26,7 @@ The outside check's excuses were taken out in a copy, which then judged the twel
 | Outside check: shore's last view | It has each boat's true version, even beside a false shore. | 28 stale views, in four of the six such records. | **Open,** with no expected failure. `is_dated` stays. |
 | Outside check: a doubting neighbour | The trial begins at once. | Not played. | The old test was wrong. A boat that has just started waits for a baseline, as the manual says, and the trial timed both waits as one. |
 | Outside check: a stop after a pause in mid-revert | It is a breach with several shores or tracks. | No record needs the excuse, in 1,167 cases. | It stays for now. The checker's own sample, which an earlier program recorded, needs it and must be recorded again first. |
-| Outside check: eight narrow excuses | Each was a breach. | 9403 needs the one for a launcher that ends with its killed daemon, ten times. No record needs the other seven, though none upgrades a gateway. | The gateway's is deleted. The one for a stop that names another version stays, with its own test. The launcher's stays, as do those for a new token, an unlogged rollback, a repeated rollback, a look during a repair and an ended hold, which correct the checker's own timing or knowledge. |
+| Outside check: eight narrow excuses | Each was a breach. | 9403 needs the one for a launcher that ends with its killed daemon, ten times. No record needs the other seven, though none upgrades a gateway. | The gateway's was deleted and put back, since run 9335 shows the false alarm that it prevents. The one for a stop that names another version stays, with its own test. The launcher's stays, as do those for a new token, an unlogged rollback, a repeated rollback, a look during a repair and an ended hold, which correct the checker's own timing or knowledge. |
 | `dashboard_offers_promote_but_no_rollback` | CI has a test. | | `a_rollout_keeps_its_button_when_an_unstaged_release_is_rolled_back` |
 | `promote_dialog_still_says_healthy_of_a_sick_version` | The same. | | `a_question_is_taken_back_when_its_verdict_changes` |
 | `hung_orders_shut_out_rollback` | The same. | | `however_many_orders_wait_for_shores_disk` |

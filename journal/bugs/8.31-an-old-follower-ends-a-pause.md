@@ -11,3 +11,4 @@
 **Test.** `a_beginning_by_0_2_0_ends_a_pause_only_in_a_log_that_no_later_release_has_written_to`, in `shore`.
 
 **What is left.** A leader on 0.2.0 decides by its own code, and goes on. The upgraded shores show the pause until it signs its next stage.
+`a_repeated_rollout_at_an_old_leader_ends_a_pause`, in `verify/open-bugs`, is expected to fail. Its control is the old follower, on real shores.

@@ -52,6 +52,9 @@ def a_rolled_back_slot_is_left_and_never_starts(r: History) -> Cases:
 @check(180, 181)
 def a_boat_goes_back_from_a_bad_slot_in_time(r: History) -> Cases:
     for e, release, text in slots(r):
+        # A gateway reaches shore by the backhaul, so a wrong port of its radio rightly passes its trial.
+        if r.coast.shores[1:] and e.at == r.coast.gateway and r.tag(release).endswith("port"):
+            continue
         if (limit := GOES_BACK_S.get(r.tag(release).rpartition("-")[2])) is not None:
             yield e.on_trial == release[0], f"{text}, so it had kept {r.tag(release)}"
             back = next_launch(r, e, without=release)

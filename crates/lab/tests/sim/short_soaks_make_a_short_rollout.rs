@@ -22,5 +22,6 @@ fn it_is_complete_in_55_seconds() {
     let (median, worst) = (seconds.median(), seconds.worst());
     println!("{median:.0} s, and {worst:.0} s at worst");
     assert!(median < 80.0 && worst < 200.0, "the bug has grown");
+    assert!((1..=16).filter(|&seed| seconds_to_complete(seed) > 85.0).count() <= 1, "the bug has grown");
     assert!(worst < 55.0, "the rollout took longer than on 0.1.0");
 }
