@@ -9,4 +9,4 @@ That also took in the held-back boats.
 
 **Fix.** While boats are held back it advises no command, and says that the rules apply when the holdback ends.
 
-**Test.** `new_rules_come_with_no_advice_that_would_end_the_holdback`, in `daemons`.
+**Test.** `new_rules_come_with_no_advice_that_would_end_the_holdback`, in `daemons`. It fails without the fix.
