@@ -124,8 +124,9 @@ impl HookRunner {
     }
 
     /// Takes up the commands in force, unless one is running. Returns whether they have changed.
-    pub fn recall_commands(&mut self) -> bool {
-        let due = self.record.in_force(self.track, &self.commands).filter(|_| self.running.is_none());
+    pub fn recall_commands(&mut self, is_reverting: bool) -> bool {
+        let due =
+            self.record.in_force(self.track, &self.commands, is_reverting).filter(|_| self.running.is_none());
         due.map(|due| self.commands.take_control_from(due)).is_some()
     }
 

@@ -75,6 +75,8 @@ struct State {
     writer: Option<MemoWriter>,
     /// What this run's config writes out.
     written: BTreeMap<TrackName, Given>,
+    /// What was inherited when this run heard of a rotation. If nothing has taken its place, a revert still needs it.
+    last_resort: BTreeMap<TrackName, Given>,
     /// The config's tables as they are written, whatever their source.
     own: BTreeMap<TrackName, Detector>,
     /// The config lacks a release that the boat has kept, so its way to load and stop a detector may be out of date.
@@ -95,10 +97,13 @@ impl State {
         self.entries.unended.get(&track)?.checked_sub(MOST_UNENDED)
     }
 
+    fn has_its_own(&self, track: TrackName) -> bool {
+        self.own.get(&track).is_some_and(|it| it.activate.is_some())
+    }
+
     /// The recorded commands that control the track in place of the config's own.
     fn inherited(&self, track: TrackName) -> Option<&Given> {
-        let has_its_own = self.own.get(&track).is_some_and(|it| it.activate.is_some());
-        match (has_its_own, self.is_partial) {
+        match (self.has_its_own(track), self.is_partial) {
             (true, false) => None,
             (true, true) if self.fatal_loads(track).is_some() => None,
             (_, true) => self.latest(track),
@@ -108,7 +113,12 @@ impl State {
 
     /// Commands that this run's config does not write out were inherited, and keep their source.
     fn with_source(&self, track: TrackName, detector: Detector) -> Given {
-        let known = [self.written.get(&track), self.proven(track), self.entries.unproven.get(&track)];
+        let known = [
+            self.written.get(&track),
+            self.proven(track),
+            self.entries.unproven.get(&track),
+            self.last_resort.get(&track),
+        ];
         let same = known.into_iter().flatten().find(|it| control_alike(&it.detector, &detector));
         Given { source: same.map(|it| it.source.clone()).unwrap_or_default(), detector }
     }
@@ -214,6 +224,7 @@ impl DetectorRecord {
             }
             None => *proven = None,
         }
+        state.drop_withdrawn();
         let is_news = state.entries != before;
         // Each run saves once even with no news, since one place may have lost its copy.
         (state.noted.insert(track) || is_news).then(|| state.save())?.filter(|_| is_news)
@@ -237,6 +248,9 @@ impl DetectorRecord {
         let state = &mut *self.state();
         if let Some(known) = state.trust.as_mut().filter(|known| known.epoch() != trust.epoch()) {
             *known = trust.clone();
+            let inherited = |&track| Some((track, state.inherited(track)?.clone()));
+            let inherited = Vec::from_iter(state.entries.commands.keys().filter_map(inherited));
+            state.last_resort.extend(inherited);
             state.drop_withdrawn();
         }
     }
@@ -259,16 +273,18 @@ impl DetectorRecord {
                 tracing::warn!("{table} has no `activate`; using the commands that loaded that detector");
             }
             let written = config.tracks.entry(track).or_default();
-            self.in_force(track, written).into_iter().for_each(|it| written.take_control_from(it));
+            self.in_force(track, written, false).into_iter().for_each(|it| written.take_control_from(it));
         }
         config.on_track(config.track)
     }
 
     /// The commands that are now to load and stop the track's detector, if they differ from those `in_use`. A slow place,
-    /// a failed load or a rotation can change them at any time.
-    pub fn in_force(&self, track: TrackName, in_use: &Detector) -> Option<Detector> {
+    /// a failed load, a rotation or a revert can change them at any time.
+    pub fn in_force(&self, track: TrackName, in_use: &Detector, is_reverting: bool) -> Option<Detector> {
         let (state, none) = (self.state(), Detector::default());
-        let due = state.inherited(track).map(|it| &it.detector).or(state.own.get(&track)).unwrap_or(&none);
+        let last_resort = state.last_resort.get(&track).filter(|_| is_reverting && !state.has_its_own(track));
+        let recorded = state.inherited(track).or(last_resort);
+        let due = recorded.map(|it| &it.detector).or(state.own.get(&track)).unwrap_or(&none);
         (state.entries.commands.contains_key(&track) && !control_alike(due, in_use)).then(|| due.clone())
     }
 

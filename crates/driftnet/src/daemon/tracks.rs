@@ -107,7 +107,7 @@ impl TrackSetup {
 impl TrackThreads {
     /// Whatever was confirmed under other commands is no proof.
     fn recall_commands(&mut self, node: &mut Node, track: TrackName) {
-        if self.detector.recall_commands() {
+        if self.detector.recall_commands(node.suspicion(track).is_some()) {
             node.doubt_detector(track);
             self.symptoms
                 .note(Symptom::Commands { has_activate: self.detector.commands().activate.is_some() });

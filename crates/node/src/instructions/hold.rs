@@ -3,7 +3,7 @@
 //! - A boat takes each order once, and no earlier one after it. The order's number is saved, so no replay renews a hold.
 //! - The time left is counted on the boat's own clock. Shore's clock, in any later list, can only shorten it.
 //! - The time left is saved as it runs down. A boat cannot tell how long it was off, so it goes on from there.
-//! - Reports name the order only once it is saved, and no move to a newer version is under way.
+//! - Reports name the order only once no move to a newer version is under way, and it is saved with its version.
 //! - The hold is saved in both places. Of two sound copies the later order counts, and then the one with less time left.
 //! - With a damaged copy and no sound one, the boat holds itself for long enough that shore can send the order again.
 
@@ -37,6 +37,8 @@ struct TakenHold {
     saving: Option<HoldOrder>,
     /// What the disk was last given.
     bytes: Option<Bytes>,
+    /// Those bytes date from a switch, and so lack the version that it ended on.
+    lacks_version: bool,
     began_on: Option<Version>,
     is_in_force: bool,
     answer_timer: AnswerTimer,
@@ -163,9 +165,15 @@ impl ShoreHold {
     ) {
         let Some(taken) = &mut self.0 else { return };
         let left = taken.ends_at - now;
-        taken.is_in_force = taken.is_in_force || left.is_zero() || halt(out);
+        if !taken.is_in_force && (left.is_zero() || halt(out)) {
+            taken.is_in_force = true;
+            if taken.bytes.as_ref().and_then(decode).is_some_and(|(.., named)| named < began_on) {
+                (taken.lacks_version, taken.saved, taken.save_at) = (true, None, now);
+            }
+        }
         if now >= taken.save_at && taken.saving.is_none() {
-            taken.saving = Some(taken.order);
+            let began_on = if taken.is_in_force { began_on } else { taken.began_on };
+            (taken.saving, taken.lacks_version) = (Some(taken.order), false);
             taken.save_at = if left.is_zero() {
                 Time::NEVER
             } else {
@@ -179,7 +187,7 @@ impl ShoreHold {
     pub fn handle_saved(&mut self, now: Time, is_saved: bool) {
         let Some(taken) = &mut self.0 else { return };
         match (taken.saving.take(), is_saved) {
-            (order, true) => taken.saved = order,
+            (order, true) => taken.saved = order.filter(|_| !taken.lacks_version),
             (_, false) => taken.save_at = now + timers::HOLD_SAVE_RETRY,
         }
     }
@@ -204,6 +212,7 @@ impl TakenHold {
             saved: None,
             saving: None,
             bytes: None,
+            lacks_version: false,
             began_on: None,
             is_in_force: false,
             answer_timer: AnswerTimer::default(),

@@ -10,13 +10,13 @@ impl Track {
     pub(super) fn begin_hold(&mut self) {
         let Some(running) = self.activator.running().map(|it| it.version) else { return };
         self.installed.held_on = Some(running);
-        self.hold_began_on = Some(running);
+        (self.hold_began_on, self.lease_began_on) = (Some(running), None);
         self.shore_hold.forget_beginning();
     }
 
     /// Call before the activator chooses a version.
     pub(super) fn review_held_version(&mut self, Shared { link, ledger, gossip, .. }: &mut Shared) {
-        let Self { installed, activator, hold_began_on, .. } = self;
+        let Self { installed, activator, hold_began_on, lease_began_on, .. } = self;
         // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
         let is_live = |&version: &Version| {
             let known = installed.all().filter(|it| it.version == version);
@@ -28,6 +28,7 @@ impl Track {
             // At a start, the holds may still be on their way from the disks.
             let is_over = activator.may_load() && !gossip.waking.awaits_a_place;
             hold_began_on.take_if(|_| is_over);
+            lease_began_on.take_if(|_| is_over);
             held_on.filter(|_| !is_over)
         } else if running.is_some() || activator.stop().is_some() {
             held_on.or_else(|| installed.lost_before(ledger, installed.held_on?)).max(running)

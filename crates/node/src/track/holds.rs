@@ -19,10 +19,14 @@ pub struct CrewsHold {
 }
 
 impl Track {
+    /// A slow second place may bring a later lease, which takes the place of the first.
     pub fn resume_hold(&mut self, now: Time, hold: CrewsHold) {
         self.activator.set_crews_hold(now + hold.left);
         let began_on = hold.began_on.filter(|_| !hold.left.is_zero());
-        self.hold_began_on = self.hold_began_on.or(began_on);
+        if std::mem::replace(&mut self.lease_began_on, began_on).is_some_and(|it| Some(it) != began_on) {
+            // The outdated lease may have capped the version.
+            self.installed.held_on = self.hold_began_on(now).or(self.installed.held_on);
+        }
         self.installed.held_on = self.installed.held_on.or(began_on);
         self.cap_held_version(now);
     }
@@ -30,7 +34,7 @@ impl Track {
     /// The version that ran when the latest hold began. Each hold saves this in the write that confirms it. A held boat
     /// can only have fallen, so of two holds the later began on the older version.
     pub fn hold_began_on(&self, now: Time) -> Option<Version> {
-        self.hold_began_on.into_iter().chain(self.shore_hold.began_on(now)).min()
+        self.hold_began_on.or(self.lease_began_on).into_iter().chain(self.shore_hold.began_on(now)).min()
     }
 
     /// The second place may have missed the beginning of the latest hold.

@@ -59,8 +59,10 @@ pub(crate) struct Track {
     activator: Activator,
     shore_hold: ShoreHold,
     shores_hold_is_beginning: bool,
-    /// The version on which a hold began in this run, or the crew's in an earlier one.
+    /// The version on which a hold began in this run.
     hold_began_on: Option<Version>,
+    /// The version that an earlier run saved with the crew's hold, unless a hold has begun since.
+    lease_began_on: Option<Version>,
     lost_list: lost_list::LostList,
     /// The daemon may be ending so that the launcher can try this version, which must therefore stay.
     pending_at_end: Option<Release>,
@@ -119,6 +121,7 @@ impl Track {
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
             shores_hold_is_beginning: false,
             hold_began_on: None,
+            lease_began_on: None,
             lost_list: Default::default(),
             pending_at_end: None,
             retries: Retries::default(),

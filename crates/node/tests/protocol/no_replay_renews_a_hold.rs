@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_node::wire::*;
+use driftnet_node::{CrewsHold, Hook, wire::*};
 use driftnet_release::*;
 use driftnet_store::{Kept, Lane, Remembered};
 
@@ -210,4 +210,53 @@ fn the_file_of_an_earlier_hold_does_not_name_a_later_ones_version() {
     boat.bench.node.handle_remembered(boat.bench.now, Remembered { entries, ..Remembered::default() });
     offer_second(&mut boat);
     assert_eq!(boat.has, Some(2));
+}
+
+/// The boat loses version 2 and restarts. Also returns what its second place has.
+fn restarted_without_second(mut boat: Aboard) -> (Aboard, Remembered) {
+    let (track, saved) = (TrackName::DEFAULT, std::fs::read(boat.bench.path("shore-hold")).unwrap());
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    std::fs::remove_file(boat.bench.path("shore-hold")).unwrap();
+    let entries = vec![Kept::Hold(track, saved.into(), BOAT), Kept::HeldOn(track, Version(2), BOAT)];
+    (boat.restart(), Remembered { entries, ..Remembered::default() })
+}
+
+#[test]
+fn a_hold_that_came_during_a_swap_is_saved_with_the_new_version() {
+    let mut boat = Aboard::on(1);
+    boat.deliver(2);
+    boat.pass_until(|_, _| None, |boat| boat.is_calling(Hook::Check, 2));
+    boat.bench.answer(true);
+    boat.bench.run_job(Lane::Swaps);
+    boat.bench.report_jobs();
+    hear(&mut boat.bench, &list(1000, Some((1000, 36000))));
+    boat.pass_until(obeys, |boat| boat.says() == Some(2));
+    assert_eq!(confirmed(&mut boat.bench, &Lane::ALL), Some(1000));
+    let (mut boat, second_place) = restarted_without_second(boat);
+    boat.bench.node.handle_remembered(boat.bench.now, second_place);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
+}
+
+#[test]
+fn a_lease_that_turns_out_to_have_ended_names_no_version() {
+    for end_comes_first in [false, true] {
+        let mut boat = Aboard::on(2);
+        hear(&mut boat.bench, &list(1000, Some((1000, 36000))));
+        boat.pass(5, obeys);
+        let (mut boat, second_place) = restarted_without_second(boat);
+        let (now, node) = (boat.bench.now, &mut boat.bench.node);
+        let lease = |left_s| CrewsHold { left: Duration::from_secs(left_s), began_on: Some(Version(1)) };
+        node.resume_hold(TrackName::DEFAULT, lease(3600));
+        if end_comes_first {
+            node.resume_hold(TrackName::DEFAULT, lease(0));
+            node.handle_remembered(now, second_place);
+        } else {
+            node.handle_remembered(now, second_place);
+            node.resume_hold(TrackName::DEFAULT, lease(0));
+        }
+        offer_second(&mut boat);
+        assert_eq!(boat.has, Some(2));
+    }
 }

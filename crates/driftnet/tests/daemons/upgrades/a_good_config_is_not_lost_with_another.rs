@@ -92,6 +92,53 @@ fn a_withdrawal_ends_inherited_commands_with_no_restart() {
     assert_eq!(harbour.read("auk/has"), "owner 2\n");
 }
 
+/// The boat has loaded model 2 with the commands of config 2, which are inherited and the only ones that it has had.
+fn on_inherited_commands() -> Harbour {
+    let harbour = having_kept(&[&commands_of("thief"), NO_COMMANDS]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert_eq!(harbour.read("auk/has"), "thief 2\n");
+    harbour
+}
+
+#[test]
+fn withdrawn_commands_take_off_a_model_that_is_withdrawn_with_them_and_load_no_later_one() {
+    let harbour = on_inherited_commands();
+    harbour.at_shore("export records --records-only");
+    harbour.ok(&format!("rotate release --withdraw 2 --withdraw {CONFIG}:2 --fleet fleet --records records"));
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.wait_on("auk", "default", 1);
+    assert_eq!(harbour.read("auk/has"), "thief 1\n");
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+    assert_eq!(harbour.read("auk/has"), "thief 1\n");
+}
+
+fn assert_reverts(harbour: &Harbour) {
+    harbour.at_shore("rollback 2");
+    harbour.wait_on("auk", "default", 1);
+    assert_ne!(harbour.read("auk/has"), "thief 2\n", "the detector kept the model");
+}
+
+#[test]
+fn withdrawn_commands_take_off_a_model_that_is_rolled_back_later() {
+    let harbour = on_inherited_commands();
+    withdraw(&harbour, 2);
+    assert_reverts(&harbour);
+}
+
+/// A known issue: journal/bugs/1.120-withdrawn-commands-leave-their-model-running.md.
+#[test]
+#[should_panic(expected = "the detector kept the model")]
+fn withdrawn_commands_take_it_off_after_a_restart_too() {
+    let mut harbour = on_inherited_commands();
+    withdraw(&harbour, 2);
+    harbour.stop("auk", Signal::TERM);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", "default", 2);
+    assert_reverts(&harbour);
+}
+
 #[test]
 fn a_sisters_data_folder_is_no_reset() {
     let boats = ["auk", "brant"];
@@ -137,6 +184,18 @@ fn a_config_stays_in_force_while_its_file_is_repaired() {
     assert_eq!(harbour.events("auk", "started").len(), starts, "it left the config");
     harbour.start("shore");
     harbour.wait_on("auk", CONFIG, 2);
+}
+
+/// A known issue: journal/bugs/4.120-a-damaged-config-is-reported-as-stopped.md.
+#[test]
+#[should_panic(expected = "it says that it has stopped")]
+fn a_config_that_awaits_its_repair_is_not_said_to_be_stopped() {
+    let mut harbour = having_kept(&[NO_COMMANDS]);
+    harbour.stop("shore", Signal::TERM);
+    harbour.ruin("auk", &format!("{CONFIG}@2-"));
+    harbour.wait_for("auk", "damaged", 2);
+    thread::sleep(Duration::from_secs(35));
+    assert!(harbour.events("auk", "nothing_to_run").is_empty(), "it says that it has stopped");
 }
 
 fn about_to_look_back() -> Harbour {

@@ -113,8 +113,12 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
     assert_eq!(harbour.read("auk/has"), "1\n");
 }
 
-/// The boat's config is set aside, and three more runs have ended in the midst of that config's `activate`.
 fn taken_down_by_activate(own: &str) -> Harbour {
+    ended_in_activate(own, Signal::KILL)
+}
+
+/// The boat's config is set aside, and three more runs have ended in the midst of that config's `activate`.
+fn ended_in_activate(own: &str, signal: Signal) -> Harbour {
     let harbour = Harbour::upgradable(&["auk"]);
     harbour.configure("auk", own);
     let mut harbour = harbour.launch(&["auk"]);
@@ -127,7 +131,7 @@ fn taken_down_by_activate(own: &str) -> Harbour {
     harbour = set_aside(harbour);
     for loads in 1..=3 {
         harbour.wait_until("`activate` runs", || harbour.read("auk/fatal").len() == loads);
-        harbour.stop("auk", Signal::KILL);
+        harbour.stop("auk", signal);
         harbour.start_with("auk", launcher());
     }
     harbour
@@ -153,6 +157,16 @@ fn or_waits_until_the_boat_has_taken_a_better_config() {
         .wait_until("it loads", || harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3);
     assert_eq!(harbour.read("auk/fatal").len(), 3);
     harbour.wait_on("auk", CONFIG, 3);
+}
+
+/// A known issue: journal/bugs/4.121-clean-stops-count-against-an-activate.md.
+#[test]
+#[should_panic(expected = "it gave up a sound command")]
+fn clean_stops_do_not_count_against_an_inherited_activate() {
+    let harbour = ended_in_activate(SERVICE, Signal::TERM);
+    harbour
+        .wait_until("it loads", || harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3);
+    assert_eq!(harbour.read("auk/fatal").len(), 4, "it gave up a sound command");
 }
 
 /// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.
