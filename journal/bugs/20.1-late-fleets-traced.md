@@ -25,3 +25,8 @@ Seed 3100003129 looks the same. Seed 3700001894 has 28 MB of releases under a ca
 That is [the open bug of small fleets](../308-small-fleets-and-what-stays-open.md).
 
 **Test.** Seed 3000000039 is in the swarm's `EXPECTED_TO_FAIL`. Its ceiling is that it must settle before its story ends.
+
+## 700 more
+
+All 400 seeds from 3800000000 passed. Of 300 from 1000700000, which draw tracks, 1000700013 and 1000700026 settle late, and were not traced.
+In 1000700143 a track has one boat, whose score went from 0.962 to 0.925, so shore recalled a good release. All three fail in the same way on f7173dfe.

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 429, 286 are fixed, 54 are partly fixed, 64 are open, and 25 are limits that no station can avoid, or that break no promise.
+Of the 493, 352 are fixed, 65 are partly fixed, 42 are open, and 34 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -16,25 +16,27 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | A failed start stops the detector and nobody starts it | fixed | [1.4](1.4-a-failed-start-leaves-the-detector-off.md) |
 | 1. What the detector has loaded | A health command that went with its detector brings no reload | fixed | [1.7](1.7-an-unrunnable-health-brings-no-reload.md) |
 | 1. What the detector has loaded | `guard` passes a rolled-back `current` that came back | fixed | [2.5](2.5-an-unread-second-place-passes-a-rolled-back-version.md) |
-| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | partly fixed | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 1. What the detector has loaded | A detector that starts by itself loads before anyone has listened for rollbacks | partly fixed | [1.11](1.11-the-guard-passes-before-the-daemon-has-listened.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 1. What the detector has loaded | After three crashes in a revert, a boat loads without listening | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 1. What the detector has loaded | On a read-only disk, a detector with no `guard` restarts on the rolled-back model | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 1. What the detector has loaded | A model that is corrupted as it loads runs for minutes | partly fixed | [1.9](1.9-corrupted-as-it-loads.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | limit | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md) |
+| 1. What the detector has loaded | A detector that starts by itself loads before anyone has listened for rollbacks | partly fixed | [1.11](1.11-the-guard-passes-before-the-daemon-has-listened.md) |
+| 1. What the detector has loaded | After three crashes in a revert, a boat loads without listening | limit | [1.100](1.100-three-crashes-in-a-revert.md) |
+| 1. What the detector has loaded | On a read-only disk, a detector with no `guard` restarts on the rolled-back model | limit | [1.101](1.101-current-on-a-read-only-disk.md) |
+| 1. What the detector has loaded | A model that is corrupted as it loads runs for minutes | partly fixed | [1.9](1.9-corrupted-as-it-loads.md) |
 | 1. What the detector has loaded | One failed swap refuses every later hold | fixed | [1.8](1.8-a-failed-swap-refuses-every-hold.md) |
-| 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | open | [1.12](1.12-what-a-restart-cannot-know.md), [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | partly fixed | [1.13](1.13-a-restart-in-a-revert-stops-the-fallback.md) |
+| 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | limit | [1.101](1.101-current-on-a-read-only-disk.md) |
+| 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | limit | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | limit | [1.13](1.13-a-restart-in-a-revert-stops-the-fallback.md) |
 | 1. What the detector has loaded | A rolled-back config's broken `activate` stays for good | fixed | [1.40](1.40-unproven-commands-stay-for-good.md) |
 | 1. What the detector has loaded | A revert uses old commands while a config is set aside | fixed | [1.41](1.41-a-config-that-is-set-aside.md) |
 | 1. What the detector has loaded | A set-aside config's commands outlive its rollback | fixed | [1.50](1.50-a-set-aside-configs-commands-outlive-its-rollback.md) |
-| 1. What the detector has loaded | A withdrawn config's command runs for good | partly fixed | [1.51](1.51-a-withdrawn-configs-command-runs-for-good.md) |
+| 1. What the detector has loaded | A withdrawn config's command runs for good | fixed | [1.51](1.51-a-withdrawn-configs-command-runs-for-good.md) |
 | 1. What the detector has loaded | `guard` passes a corrupt model while the daemon runs | fixed | [1.52](1.52-guard-passes-a-corrupt-model.md) |
 | 1. What the detector has loaded | A damaged nameplate leaves a rolled-back detector running | fixed | [1.53](1.53-a-damaged-nameplate-leaves-a-detector-running.md) |
 | 1. What the detector has loaded | `guard` passes a rolled-back version while the daemon is still listening | fixed | [1.70](1.70-guard-passes-while-the-daemon-listens.md) |
 | 1. What the detector has loaded | A detector that dies during a `check` is said to run, and is not reloaded | fixed | [1.71](1.71-a-detector-that-dies-during-a-check.md), [327](../327-health-beside-a-check.md) |
 | 1. What the detector has loaded | A withdrawn config that failed takes the good commands with it | fixed | [1.80](1.80-a-withdrawn-config-takes-good-commands-with-it.md) |
 | 1. What the detector has loaded | `guard` refuses a sound model for a stray file | fixed | [1.81](1.81-guard-refuses-a-sound-model-for-a-stray-file.md) |
+| 1. What the detector has loaded | The deputies of several dead daemons all run `stop` | fixed | [1.102](1.102-several-deputies-run-stop-at-once.md) |
+| 1. What the detector has loaded | Withdrawn commands leave their model running | partly fixed | [1.120](1.120-withdrawn-commands-leave-their-model-running.md) |
 | 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A lost data folder takes the released config and program with it | fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
 | 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
@@ -60,19 +62,27 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | A withdrawal breaks a confirmed hold | fixed | [2.50](2.50-a-withdrawal-breaks-a-hold.md) |
 | 2. Unknown taken for absent | Another boat's second place ends a hold | fixed | [2.51](2.51-another-boats-second-place-ends-a-hold.md) |
 | 2. Unknown taken for absent | A slow second place loses the crew's hold to an old data folder | fixed | [2.52](2.52-a-slow-second-place-loses-the-crews-hold.md) |
-| 2. Unknown taken for absent | A rotation undoes a rollback that a summary proved | partly fixed | [2.53](2.53-a-rotation-undoes-a-summarys-rollback.md) |
+| 2. Unknown taken for absent | A rotation undoes a rollback that a summary proved | fixed | [2.53](2.53-a-rotation-undoes-a-summarys-rollback.md), [358](../358-a-summary-spreads-as-a-rollback-does.md) |
 | 2. Unknown taken for absent | A reboot moves a held boat to another version | fixed | [2.54](2.54-recover-moves-a-held-boat.md) |
 | 2. Unknown taken for absent | `guard` and `recover` pass a version if the second disk is not there | fixed | [2.55](2.55-a-second-disk-that-is-not-there.md) |
 | 2. Unknown taken for absent | A held boat stays on the factory model after its own is repaired | fixed | [2.70](2.70-a-held-boat-stays-on-the-factory-model.md), [326](../326-a-hold-names-a-version.md) |
 | 2. Unknown taken for absent | A multicast radio that returns under its old index stays deaf | fixed | [2.71](2.71-a-multicast-radio-returns-deaf.md) |
 | 2. Unknown taken for absent | A sister's data folder drops the kept config | fixed | [2.80](2.80-a-sisters-data-folder-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A displaced version breaks a later hold | fixed | [2.85](2.85-a-displaced-version-breaks-a-later-hold.md) |
-| 2. Unknown taken for absent | A restart moves a boat that is held on its fallback | partly fixed | [2.86](2.86-a-restart-moves-a-boat-that-is-held-on-its-fallback.md), [326](../326-a-hold-names-a-version.md) |
+| 2. Unknown taken for absent | A restart moves a boat that is held on its fallback | fixed | [2.86](2.86-a-restart-moves-a-boat-that-is-held-on-its-fallback.md), [326](../326-a-hold-names-a-version.md) |
+| 2. Unknown taken for absent | A sister's data folder brings her stages, and ends a hold | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A held boat does not return to its version, in three ways | fixed | [2.101](2.101-a-held-boat-does-not-return.md) |
+| 2. Unknown taken for absent | A sister's data folder makes a boat run a track whose label it never had | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A sister's data folder skips `check`, or leaves the boat with no model | fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A sister's data folder and a slow second place move a held boat | fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A data folder from a sister on 0.2.0 runs an unstaged model | open | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A hold that arrives during a swap is saved with the old version | fixed | [2.120](2.120-a-hold-in-a-swap.md) |
+| 2. Unknown taken for absent | An old data folder's ended hold moves a later one to the older version | fixed | [2.121](2.121-an-ended-lease-caps-a-hold.md) |
 | 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
 | 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
 | 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
-| 3. The 30 seconds | Two large reverts at once are late on a slow disk | open | [320](../320-fixes-that-cost-more-than-their-bugs.md) |
-| 3. The 30 seconds | A long `check` delays the fallback | open | [320](../320-fixes-that-cost-more-than-their-bugs.md) |
+| 3. The 30 seconds | Two large reverts at once are late on a slow disk | limit | [3.100](3.100-two-large-reverts-at-once.md) |
+| 3. The 30 seconds | A long `check` delays the fallback | limit | [3.101](3.101-a-long-check-delays-the-fallback.md) |
 | 3. The 30 seconds | After corruption, an unloadable fallback leads to no older one | fixed | [3.50](3.50-after-corruption-no-older-fallback.md) |
 | 4. Upgrades | A kept program that takes the boat down is never left | fixed | [4.1](4.1-a-program-that-takes-the-computer-down-is-never-left.md) |
 | 4. Upgrades | A deaf boat that restarts never looks back | fixed | [4.2](4.2-a-deaf-boat-that-restarts-never-looks-back.md) |
@@ -102,6 +112,19 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | One track's crashes cost another its sound version | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
 | 4. Upgrades | A newer version's crashes make boats step back from the sound one | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
 | 4. Upgrades | A lone boat never returns after three power cuts | fixed | [4.46](4.46-no-step-back-from-crashes.md) |
+| 4. Upgrades | A boat steps back to no model, or to an old config for good | fixed | [4.100](4.100-a-step-back-with-no-way-to-return.md) |
+| 4. Upgrades | A step back breaks a confirmed hold | fixed | [4.101](4.101-a-step-back-breaks-a-hold.md) |
+| 4. Upgrades | One failed load undoes a step back | fixed | [4.102](4.102-one-failed-load-undoes-a-step-back.md) |
+| 4. Upgrades | A passing read error is blamed on the version | fixed | [4.103](4.103-a-read-error-is-blamed-on-the-version.md) |
+| 4. Upgrades | A look back deletes the last good config | fixed | [4.104](4.104-a-look-back-deletes-a-good-config.md) |
+| 4. Upgrades | A boat that lost a label never returns to its repaired model | fixed | [4.105](4.105-a-lost-label-bars-a-repaired-model.md) |
+| 4. Upgrades | Corruption drops a kept config | partly fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
+| 4. Upgrades | A look back judges the model by an outdated `health` | fixed | [4.107](4.107-a-look-back-uses-an-old-health.md) |
+| 4. Upgrades | A held boat looks back | limit | [4.108](4.108-a-held-boat-looks-back.md) |
+| 4. Upgrades | Three rollbacks at once, or crashes, send a boat past its last good config | open | [4.109](4.109-past-the-last-good-config.md) |
+| 4. Upgrades | A boat deletes the config that it is about to try | fixed | [4.110](4.110-a-boat-deletes-the-config-that-it-is-about-to-try.md) |
+| 4. Upgrades | A damaged config that stays in force is reported as stopped | open | [4.120](4.120-a-damaged-config-is-reported-as-stopped.md) |
+| 4. Upgrades | Three clean stops count as an `activate` that takes the boat down | open | [4.121](4.121-clean-stops-count-against-an-activate.md) |
 | 5. Healthy by default | Boats that boot into a release are always healthy | fixed | [5.1](5.1-a-boat-boots-into-a-release.md) |
 | 5. Healthy by default | Light haze passes canaries that have collapsed | fixed | [5.2](5.2-a-haze-excuses-a-collapse.md) |
 | 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed | [5.3](5.3-the-last-stage-passes-sick.md) |
@@ -120,10 +143,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | Boats on 0.2.0 with no score show a false fault under a new shore | open | [5.32](5.32-an-old-boat-shows-a-false-fault.md) |
 | 5. Healthy by default | A score of 0 beside `errors=0` is hidden, and the release passes | fixed | [5.30](5.30-a-score-that-equals-a-metric-is-hidden.md) |
 | 5. Healthy by default | A lone metric that once exceeds 1 is judged as the score | fixed | [5.31](5.31-a-lone-metric-above-one.md) |
+| 5. Healthy by default | A stage of five passes with one dead canary | open | [362](../362-the-old-demands.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
 | 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
-| 6. Evidence and its release | A newer download delays a recall | open | [6.11](6.11-a-newer-download-delays-a-recall.md) |
+| 6. Evidence and its release | A newer download delays a recall | fixed | [6.11](6.11-a-newer-download-delays-a-recall.md) |
 | 6. Evidence and its release | A release that kills its canaries takes the last one with it | fixed | [6.3](6.3-silence-recalls-the-fallback.md) |
 | 6. Evidence and its release | A rollback in poor weather recalls the fallback too | fixed | [6.5](6.5-weather-recalls-the-fallback.md) |
 | 6. Evidence and its release | The last boat on a good version gets it recalled | fixed | [6.6](6.6-the-last-boat-recalls-a-version.md) |
@@ -131,7 +155,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | Ending a holdback by hand resets the drop | fixed | [6.8](6.8-a-stage-resets-the-rules.md) |
 | 6. Evidence and its release | Held back canaries blame the next release | fixed | [6.9](6.9-held-back-canaries-blame-the-next.md) |
 | 6. Evidence and its release | Canaries that hear late are compared with nobody | fixed | [6.10](6.10-late-canaries-have-no-controls.md) |
-| 6. Evidence and its release | A sound boat is sometimes called unhealthy | open |  |
+| 6. Evidence and its release | A sound boat is sometimes called unhealthy | open | [run 9412](../checks.md#twelve-runs-on-f7173dfe) |
 | 6. Evidence and its release | A quick fix is measured against a sick release that reached every boat | partly fixed | [6.21](6.21-a-fix-hides-behind-a-release-for-everyone.md) |
 | 6. Evidence and its release | An earlier haze excuses a collapse | fixed | [6.22](6.22-an-earlier-haze-excuses-a-collapse.md) |
 | 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | fixed | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
@@ -142,18 +166,29 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | A metric that is named late stops a good rollout | partly fixed | [6.28](6.28-a-late-metric-stops-the-rollout.md) |
 | 6. Evidence and its release | A score that went with a new program or config recalls the model | fixed | [6.29](6.29-a-lost-score-recalls-the-model.md) |
 | 6. Evidence and its release | One power cut delays a switch | fixed | [6.40](6.40-one-power-cut-delays-a-switch.md) |
-| 6. Evidence and its release | An extra draw makes the demo late | open | [6.41](6.41-an-extra-draw-makes-the-demo-late.md) |
-| 6. Evidence and its release | A rollback of the version before excuses a collapse in the soak | partly fixed | [6.50](6.50-a-rollback-excuses-a-collapse.md) |
+| 6. Evidence and its release | An extra draw makes the demo late | fixed | [6.41](6.41-an-extra-draw-makes-the-demo-late.md) |
+| 6. Evidence and its release | A rollback of the version before excuses a collapse in the soak | fixed | [6.50](6.50-a-rollback-excuses-a-collapse.md) |
 | 6. Evidence and its release | A metric that is named late blames the weather on the canaries | fixed | [6.51](6.51-a-late-metric-blames-the-weather.md) |
 | 6. Evidence and its release | A score that went with a restart recalls the model two minutes later | fixed | [6.52](6.52-a-lost-score-is-taken-for-no-health.md) |
-| 6. Evidence and its release | A dip in the soak makes a later storm recall a good release | open | [6.53](6.53-a-dip-dates-a-later-storm.md) |
-| 6. Evidence and its release | A squall over the pinned canaries of a complete rollout recalls it | open | [6.54](6.54-a-squall-over-pinned-canaries.md) |
-| 6. Evidence and its release | `stage` at the same share forgets the pinned canary | open | [6.55](6.55-a-stage-forgets-the-pin.md) |
-| 6. Evidence and its release | A confirmed `--exclude` is lost by the next `rollout` | open | [6.56](6.56-an-exclusion-is-lost.md) |
-| 6. Evidence and its release | A rule that is named in the last stage goes when the rollout completes | open | [6.57](6.57-a-rule-of-the-last-stage-is-dropped.md) |
+| 6. Evidence and its release | A dip in the soak makes a later storm recall a good release | fixed | [6.53](6.53-a-dip-dates-a-later-storm.md) |
+| 6. Evidence and its release | A squall over the pinned canaries of a complete rollout recalls it | fixed | [6.54](6.54-a-squall-over-pinned-canaries.md) |
+| 6. Evidence and its release | `stage` at the same share forgets the pinned canary | fixed | [6.55](6.55-a-stage-forgets-the-pin.md) |
+| 6. Evidence and its release | A confirmed `--exclude` is lost by the next `rollout` | fixed | [6.56](6.56-an-exclusion-is-lost.md) |
+| 6. Evidence and its release | A rule that is named in the last stage goes when the rollout completes | fixed | [6.57](6.57-a-rule-of-the-last-stage-is-dropped.md) |
+| 6. Evidence and its release | `import`'s own advice gives a labelled release to the whole fleet | fixed | [6.60](6.60-a-rotation-loses-a-versions-labels.md) |
+| 6. Evidence and its release | A rollout's labels are confirmed and ignored beside a stage that is being saved | fixed | [6.70](6.70-a-rollout-beside-a-stage.md) |
+| 6. Evidence and its release | A backup's old rules replace those of a later stage | fixed | [6.71](6.71-a-backups-rules-outrank-a-later-stage.md) |
+| 6. Evidence and its release | A new command resets a version's rules at a shore on 0.2.0 | fixed | [6.72](6.72-an-old-shore-gets-default-rules.md) |
+| 6. Evidence and its release | A rotation loses a version's labels at a restored or upgraded shore | partly fixed | [6.73](6.73-the-log-lacks-a-voided-stages-labels.md) |
+| 6. Evidence and its release | A pin is confirmed and ignored if no stage below 100% follows | partly fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
+| 6. Evidence and its release | A repeated `rollout` tells the first that it was replaced | fixed | [6.75](6.75-a-repeated-rollout-counts-as-another.md) |
+| 6. Evidence and its release | A holdback never ends once all the other boats have moved on | fixed | [6.76](6.76-a-holdback-never-ends.md) |
+| 6. Evidence and its release | A reused number clears a boat that has heard a list and not the rotation | open | [6.77](6.77-a-reused-number-clears-a-boat.md) |
+| 6. Evidence and its release | The holdback of a track's first model leaves boats with no model | fixed | [6.78](6.78-a-first-model-is-held-back.md) |
+| 6. Evidence and its release | A warning's advice ends the holdback | fixed | [6.79](6.79-a-warnings-advice-ends-the-holdback.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | partly fixed | [7.1](7.1-a-late-fall-only-alerts.md), [306](../306-falls-beside-steady-neighbours.md) |
 | 7. Thin evidence | A sickness of a few boats only alerts | partly fixed | [7.2](7.2-a-sick-island-only-alerts.md) |
-| 7. Thin evidence | Small fleets miss many sick releases | open | [308](../308-small-fleets-and-what-stays-open.md) |
+| 7. Thin evidence | Small fleets miss many sick releases | partly fixed | [7.11](7.11-small-fleets-have-no-holdback.md), [308](../308-small-fleets-and-what-stays-open.md) |
 | 7. Thin evidence | Power cuts hide a release's crashes in the last stage | partly fixed | [7.3](7.3-power-cuts-excuse-crashes-for-ever.md) |
 | 7. Thin evidence | A release that keeps `health` from running can escape recall | partly fixed | [7.4](7.4-a-release-stops-health.md) |
 | 7. Thin evidence | Shore only waits if it has no boats to compare with | partly fixed | [7.5](7.5-a-straggler-holds-up-a-recall.md), [7.2](7.2-a-sick-island-only-alerts.md) |
@@ -162,12 +197,17 @@ The files here whose names begin with a letter are about bugs from before that r
 | 7. Thin evidence | Unrelated crashes of the canaries recall a good release | partly fixed | [7.8](7.8-reboots-of-the-canaries.md) |
 | 7. Thin evidence | A storm recalls a good release that every boat runs | open |  |
 | 7. Thin evidence | Boats that sail out of range recall a good release | partly fixed | [7.9](7.9-an-outage-recalls-a-release.md) |
-| 7. Thin evidence | An uneven storm recalls a good release | open | [308](../308-small-fleets-and-what-stays-open.md) |
+| 7. Thin evidence | An uneven storm recalls a good release | open | [7.13](7.13-an-uneven-storm.md) |
 | 7. Thin evidence | Captured boats recall a good release | open |  |
 | 7. Thin evidence | Captured or absent canaries hold up a good release | partly fixed | [7.6](7.6-verdicts-slower-than-before.md) |
-| 7. Thin evidence | Slow reports lengthen a short soak | open |  |
+| 7. Thin evidence | Slow reports lengthen a short soak | open | [7.14](7.14-slow-reports-lengthen-a-soak.md) |
 | 7. Thin evidence | A storm that begins as a stage switches recalls a good release | partly fixed | [7.10](7.10-a-storm-at-the-switch-recalls.md), [332](../332-mates-are-measured-from-one-baseline.md) |
-| 7. Thin evidence | A rollback of an older version in a storm recalls the next | open | [334](../334-what-the-stories-with-a-past-find.md) |
+| 7. Thin evidence | A rollback of an older version in a storm recalls the next | fixed | [7.16](7.16-a-rollback-in-a-storm-recalls-another.md) |
+| 7. Thin evidence | A newer rollout ends the holdback, and a late sickness is missed | fixed | [7.12](7.12-a-newer-rollout-ends-the-holdback.md) |
+| 7. Thin evidence | A gate or a pause saves a release that crashes its canaries | partly fixed | [7.15](7.15-a-gate-saves-a-release-that-crashes.md) |
+| 7. Thin evidence | A late storm that spares a few boats recalls a good release | fixed | [7.17](7.17-a-late-storm-spares-the-held-boats.md) |
+| 7. Thin evidence | A fleet with a past gets more wrong or stuck verdicts than the aim | partly fixed | [348](../348-a-fleet-with-a-past.md) |
+| 7. Thin evidence | Short soaks take longer than the tests of 0.1.0 allowed | open | [362](../362-the-old-demands.md) |
 | 8. Stages as shares | A pause in the last stage is forgotten | fixed | [8.2](8.2-a-pause-in-the-last-stage.md) |
 | 8. Stages as shares | A repeated pipeline undoes a pause | fixed | [8.3](8.3-a-repeated-pipeline-undoes-a-pause.md) |
 | 8. Stages as shares | A staged boat is said to be excluded | fixed | [8.4](8.4-a-staged-boat-is-called-excluded.md) |
@@ -178,7 +218,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 8. Stages as shares | A stuck last stage cannot be promoted | fixed | [8.1](8.1-a-stuck-last-stage.md) |
 | 8. Stages as shares | A rollout is called complete without naming who is held back | fixed | [8.8](8.8-complete-hides-the-holdback.md) |
 | 8. Stages as shares | A pause with no rollout is hidden | fixed | [8.30](8.30-a-pause-with-no-rollout-is-hidden.md) |
-| 8. Stages as shares | A follower on 0.2.0 ends a pause | open | [8.31](8.31-an-old-follower-ends-a-pause.md) |
+| 8. Stages as shares | A follower on 0.2.0 ends a pause | fixed | [8.31](8.31-an-old-follower-ends-a-pause.md) |
+| 8. Stages as shares | `rollout --wait` exits 0 for a replaced rollout, once its beginning is archived | fixed | [8.40](8.40-a-wait-loses-its-archived-plan.md) |
+| 8. Stages as shares | A rollout straight to 100% gives no warning | fixed | [8.41](8.41-no-warning-without-canaries.md) |
+| 8. Stages as shares | `rollout --wait` exits 0 for a last stage that was never found healthy | fixed | [8.42](8.42-a-promoted-rollout-passes-for-healthy.md) |
 | 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A withdrawal at a follower is never entered | fixed | [9.2](9.2-a-withdrawal-is-never-entered.md) |
@@ -194,6 +237,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 9. Duties in memory | A new outage gets an old notification's id | fixed | [9.40](9.40-a-new-outage-has-an-old-id.md) |
 | 9. Duties in memory | A new alert pauses the rollout at a shore on 0.2.0 | fixed | [9.41](9.41-a-new-alert-pauses-an-old-shore.md) |
 | 9. Duties in memory | An old second place sends archived notifications again, under their old ids | limit | [9.21](9.21-an-old-second-place-repeats-notifications.md) |
+| 9. Duties in memory | A boat that last had no model is never notified as unreverted | fixed | [9.30](9.30-no-model-hides-unreverted.md) |
+| 9. Duties in memory | A request to the API puts a bare line into the daemon's log | fixed | [9.31](9.31-a-bare-line-in-the-log.md) |
 | 10. The order of the log | A revocation at a cut-off shore is lost | fixed | [10.1](10.1-a-late-revocation-is-lost.md), [280](../280-a-late-entry-goes-last.md) |
 | 10. The order of the log | An old second place brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
 | 10. The order of the log | A refilled etcd brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
@@ -223,14 +268,14 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | A restored shore publishes by API before it meets a boat | fixed | [12.2](12.2-the-api-publishes-at-a-restored-shore.md) |
 | 12. Stale state | A restored shore on an empty etcd uses a number twice | fixed | [12.3](12.3-an-empty-etcd-ends-a-restore.md) |
 | 12. Stale state | A reused number hides a boat on a withdrawn model | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
-| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | open | [303](../303-when-a-restore-has-caught-up.md) |
+| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | partly fixed | [341](../341-where-shores-disks-are.md) |
 | 12. Stale state | An export at a cut-off shore withdraws a release | fixed | [12.4](12.4-an-old-export-withdraws-a-release.md) |
 | 12. Stale state | A stale first boat lets a rotation withdraw a release | fixed | [12.5](12.5-a-stale-boat-ends-a-restore.md) |
-| 12. Stale state | An old copy of the fleet's folder can split the fleet | open |  |
+| 12. Stale state | An old copy of the fleet's folder can split the fleet | partly fixed | [12.40](12.40-an-old-copy-of-the-fleets-folder.md) |
 | 12. Stale state | A rotation voids what was confirmed after its export | partly fixed | [12.20](12.20-withdraw-takes-more-than-was-named.md) |
 | 12. Stale state | A refilled etcd forgets a pause | fixed | [12.6](12.6-a-refilled-etcd-forgets-a-pause.md) |
 | 12. Stale state | A forced etcd cluster forgets a pause | fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
-| 12. Stale state | A shore that starts before its disks are mounted can hide an order | open | [Z32](Z32-both-places-empty.md) |
+| 12. Stale state | A shore that starts before its disks are mounted can hide an order | fixed | [341](../341-where-shores-disks-are.md) |
 | 12. Stale state | An etcd member on an old disk forgets what it agreed to | partly fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
 | 12. Stale state | A wait at a shore just cut off says done | fixed | [12.8](12.8-a-wait-says-done-at-a-cut-off-shore.md) |
 | 12. Stale state | A wait misses a rollback while etcd is down | fixed | [12.9](12.9-a-wait-misses-a-rollback.md) |
@@ -239,11 +284,17 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | `backup` at a cut-off shore silently lacks confirmed releases | fixed | [12.12](12.12-a-backup-at-a-cut-off-shore.md) |
 | 12. Stale state | A boat refuses a cut-off shore's export, and the rollback in it | fixed | [12.21](12.21-a-cut-off-shores-export-is-refused.md) |
 | 12. Stale state | A cut-off shore refuses another's export, and the rollback in it | fixed | [12.21](12.21-a-cut-off-shores-export-is-refused.md) |
-| 12. Stale state | Empty replacements end a log's doubt | open | [12.30](12.30-empty-replacements-end-a-doubt.md) |
-| 12. Stale state | A shore that has been off since the backup ends a restore | open | [12.31](12.31-a-stale-shore-ends-a-restore.md) |
-| 12. Stale state | Waiting jobs hold up a rollback by the API | open | [12.32](12.32-waits-hold-up-a-rollback.md) |
+| 12. Stale state | Empty replacements end a log's doubt | partly fixed | [12.30](12.30-empty-replacements-end-a-doubt.md), [340](../340-the-shores-word.md) |
+| 12. Stale state | A shore that has been off since the backup ends a restore | fixed | [12.31](12.31-a-stale-shore-ends-a-restore.md) |
+| 12. Stale state | Waiting jobs hold up a rollback by the API | fixed | [12.32](12.32-waits-hold-up-a-rollback.md) |
 | 12. Stale state | A wait gives up while etcd is refilled | fixed | [12.33](12.33-a-wait-gives-up-in-a-doubt.md) |
-| 12. Stale state | An etcd that is forced from a killed member stops the shores | open | [16.27](16.27-an-etcd-that-is-forced-after-a-kill.md) |
+| 12. Stale state | An etcd that is forced from a killed member stops the shores | fixed | [16.27](16.27-an-etcd-that-is-forced-after-a-kill.md) |
+| 12. Stale state | A cut-off shore gives its audit log, boats, releases and tokens with no mark | fixed | [12.41](12.41-parts-of-the-status-have-no-mark.md) |
+| 12. Stale state | An old entry of catching up ends a refilled log's doubt | fixed | [12.50](12.50-an-old-catching-up-ends-a-doubt.md) |
+| 12. Stale state | After an earlier restore, a later one suspends no token | open | [12.51](12.51-a-second-restore-suspends-no-token.md) |
+| 12. Stale state | An old copy that is unpacked into the same folders brings back a revoked token | open | [12.52](12.52-a-copy-into-the-same-folders.md) |
+| 12. Stale state | Restoring a follower that last ran 0.2.0 pauses the rollout | open | [12.53](12.53-a-restored-old-follower-pauses-the-fleet.md) |
+| 12. Stale state | `doctor` says that a stopped, sandboxed shore's disks are not mounted | open | [12.54](12.54-doctor-calls-the-disks-unmounted.md) |
 | 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
 | 13. A troubled shore | A thief's shore makes the true one stop judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
@@ -254,7 +305,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 13. A troubled shore | A new shore ends the first one's rollout | fixed | [13.4](13.4-a-new-shore-ends-a-rollout.md) |
 | 13. A troubled shore | New shores on an empty etcd never take orders | fixed | [13.5](13.5-new-shores-never-take-orders.md) |
 | 13. A troubled shore | A replaced shore never gets the model after 64 releases | fixed | [19.10](19.10-a-replaced-shore-never-gets-the-model.md) |
-| 13. A troubled shore | A shore with two empty places cannot start | open | [322](../322-exit-0-means-both-places.md) |
+| 13. A troubled shore | A shore with two empty places cannot start | fixed | [341](../341-where-shores-disks-are.md) |
 | 13. A troubled shore | A clock that was mended long ago ends a hold | partly fixed | [13.40](13.40-a-mended-clock-ends-later-holds.md) |
 | 13. A troubled shore | A stale shore undoes a restore's pause | fixed | [13.41](13.41-a-stale-shore-undoes-a-restore.md) |
 | 14. False all-clears | A rollback at another shore gives a false all clear | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
@@ -268,7 +319,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A restored shore shows a hold that has ended | fixed | [14.7](14.7-a-restored-shore-shows-an-ended-hold.md) |
 | 14. False all-clears | A repaired shore says for ever that stop failed | fixed | [14.20](14.20-shore-says-that-stop-failed.md) |
 | 14. False all-clears | Twins repeat series in the metrics | fixed | [14.8](14.8-twins-in-the-metrics.md) |
-| 14. False all-clears | An old report looks newer than it is | open |  |
+| 14. False all-clears | An old report looks newer than it is | partly fixed | [14.61](14.61-an-old-report-looks-new.md) |
 | 14. False all-clears | An expired certificate passes doctor | fixed | [14.9](14.9-an-expired-certificate-passes.md) |
 | 14. False all-clears | `stage` takes a fraction for a percentage | fixed | [14.10](14.10-stage-takes-a-fraction.md) |
 | 14. False all-clears | A lost race to publish says that shore lost a release | fixed | [12.14](12.14-a-lost-race-to-publish.md) |
@@ -286,13 +337,18 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A corrupt delta that `export` finds is neither logged nor repaired | fixed | [14.14](14.14-corruption-on-the-way-out.md) |
 | 14. False all-clears | The changelog does not name the fields that `status --json` lost | fixed |  |
 | 14. False all-clears | A dead etcd member raises no alert | fixed | [13.8](13.8-a-dead-etcd-member.md) |
-| 14. False all-clears | Leaving a withdrawn version clears a boat of the next with its number | partly fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
+| 14. False all-clears | Leaving a withdrawn version clears a boat of the next with its number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 14. False all-clears | A reused number unlists a boat that runs the withdrawn model | partly fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
-| 14. False all-clears | A replacement shore drops a boat that has lost its label | open | [14.30](14.30-a-new-shore-drops-a-boat-that-lost-its-label.md) |
+| 14. False all-clears | A replacement shore drops a boat that has lost its label | fixed | [14.30](14.30-a-new-shore-drops-a-boat-that-lost-its-label.md) |
 | 14. False all-clears | A boat that hears a list, but not the rollback, is cleared and then loads the version | fixed | [14.40](14.40-a-list-without-the-rollback-clears-a-boat.md) |
-| 14. False all-clears | A boat that never ran a track stays unreverted, and `hold --wait` fails on it | partly fixed | [14.41](14.41-a-boat-that-never-ran-a-track.md) |
+| 14. False all-clears | A boat that never ran a track stays unreverted, and `hold --wait` fails on it | fixed | [14.41](14.41-a-boat-that-never-ran-a-track.md) |
 | 14. False all-clears | `rollout wait` denies a replaced rollout once its entries are archived | fixed | [14.42](14.42-an-archived-replaced-rollout-is-denied.md) |
 | 14. False all-clears | An upgraded shore denies a complete rollout that 0.2.0 had archived | limit | [14.43](14.43-an-old-snapshot-has-no-endings.md) |
+| 14. False all-clears | A rotation voids a stage of the same share, and shore gives a false all-clear | fixed | [14.50](14.50-a-voided-stage-of-the-same-share.md) |
+| 14. False all-clears | A restored shore that is given the amendments gives a false all-clear | fixed | [14.51](14.51-an-imported-rotation-hides-a-withdrawal.md) |
+| 14. False all-clears | A replacement shore knows nothing of an old version that a boat still runs | fixed | [14.52](14.52-a-new-shore-lacks-an-old-version.md) |
+| 14. False all-clears | Two alert rules lag behind shore's own notifications | fixed | [14.62](14.62-two-rules-lag-behind-shore.md) |
+| 14. False all-clears | `status` says "No model runs" of a boat whose `stop` failed | fixed | [14.60](14.60-no-model-runs-though-stop-failed.md) |
 | 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | fixed | [15.1](15.1-a-cut-off-shore-hides-a-recall.md) |
 | 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | fixed | [15.2](15.2-an-old-pause-is-shown-as-live.md) |
 | 15. The dashboard | A cut-off shore offers orders that cannot work | fixed | [15.3](15.3-orders-that-cannot-work.md) |
@@ -321,27 +377,30 @@ The files here whose names begin with a letter are about bugs from before that r
 | 16. Backups and bundles | An order that exits with 6 gives none of its warnings | partly fixed | [16.24](16.24-exit-6-drops-an-orders-warnings.md) |
 | 16. Backups and bundles | A full second place denies a rollback that it has saved | fixed | [16.25](16.25-a-full-second-place-denies-what-it-saved.md) |
 | 16. Backups and bundles | One track's old spare deltas shut out another track's release | fixed | [16.26](16.26-old-spares-shut-out-another-track.md) |
+| 16. Backups and bundles | An island refuses the deltas of an export that has one which it has forgotten | fixed | [16.40](16.40-an-island-refuses-a-forgotten-delta.md) |
 | 17. Security | A view token crashes shore with a duration | fixed | [17.1](17.1-a-view-token-crashes-shore.md) |
 | 17. Security | An API backup has the keys that lie in data | fixed | [17.2](17.2-an-api-backup-holds-keys.md) |
 | 17. Security | `publish` signs a private key in an archive or behind a link | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
 | 17. Security | A track's key outlives the rotation of a stolen fleet folder | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
 | 17. Security | `--withdraw unstaged` spares other tracks | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
-| 17. Security | A thief's stages can hide a missing rollback from a digest | open |  |
+| 17. Security | A thief's stages can hide a missing rollback from a digest | fixed | [17.51](17.51-stages-hide-a-rollback-from-a-digest.md) |
 | 17. Security | Another user can take the radio's port, and a flood blocks the API | open |  |
 | 17. Security | A boat's text reaches notifications with its markup | fixed | [17.41](17.41-a-boats-markup-reaches-notifications.md) |
 | 17. Security | Any user of shore's computer can read the dashboard | fixed | [17.42](17.42-any-local-user-reads-the-dashboard.md) |
-| 17. Security | Endless pings starve a holder's neighbours under a cap | open |  |
-| 17. Security | A made-up crowd delays a backlog by hours | open |  |
-| 17. Security | Made-up names delay reports and recalls | open |  |
-| 17. Security | A replayed request delays a starving boat | open |  |
-| 17. Security | A recorded beacon draws a boat into a false schedule | open |  |
-| 17. Security | A captured boat makes others repeat rollbacks | open |  |
+| 17. Security | Endless pings starve a holder's neighbours under a cap | partly fixed | [17.52](17.52-endless-pings-under-a-cap.md) |
+| 17. Security | A made-up crowd delays a backlog by hours | open | [17.53](17.53-a-made-up-crowd-delays-a-backlog.md) |
+| 17. Security | Made-up names delay reports and recalls | open | [17.54](17.54-made-up-names-delay-reports.md) |
+| 17. Security | A replayed request delays a starving boat | open | [17.55](17.55-a-replayed-plea.md) |
+| 17. Security | A recorded beacon draws a boat into a false schedule | open | [17.56](17.56-a-recorded-beacon.md) |
+| 17. Security | A captured boat makes others repeat rollbacks | open | [17.57](17.57-a-liar-draws-repeats-of-rollbacks.md) |
 | 17. Security | `publish` signs a private key in DER, unencrypted PKCS#12 or UTF-16 PEM | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
 | 17. Security | Four stalled downloads shut a token out of publishing for as long as their sockets live | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | A steady download at 8 kB/s is cut off, so `publish` fails | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | `publish` takes Driftnet's own program for a private key | fixed | [17.5](17.5-publish-takes-its-own-program-for-a-key.md) |
 | 17. Security | `publish` signs a key in some rare archives | partly fixed | [17.30](17.30-publish-signs-a-key-in-unusual-archives.md) |
 | 17. Security | Root's `backup` copies any file through a link that is named like a rollout key | fixed | [17.40](17.40-a-backup-follows-a-link-to-any-file.md) |
+| 17. Security | In a fleet with a second track, a revocation never spreads | fixed | [17.50](17.50-a-revocation-never-spreads-beside-a-track.md) |
+| 17. Security | A false shore slows a rollout, and leaves shore's view of some boats old | open | [362](../362-the-old-demands.md) |
 | 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
 | 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
 | 18. `fit` and `publish` | `fit` measures its error against the base | fixed | [18.3](18.3-the-error-is-measured-against-the-base.md) |
@@ -356,6 +415,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 18. `fit` and `publish` | Rolled-back weights return unasked at another shore, or after `data/` is lost | fixed | [18.12](18.12-the-list-of-files-lives-in-one-place.md) |
 | 18. `fit` and `publish` | `publish` signs weights that are all NaN in quantised GGUF and three kinds of PyTorch file | fixed | [18.9](18.9-nan-in-quantised-and-pytorch-files.md) |
 | 18. `fit` and `publish` | A sound model with a few infinite bounds is refused | fixed | [18.14](18.14-open-bounds-are-taken-for-divergence.md) |
+| 18. `fit` and `publish` | `publish` signs a truncated `torch.export` file | fixed | [18.20](18.20-a-truncated-export-is-signed.md) |
+| 18. `fit` and `publish` | `publish` signs NaN weights in tensors that have an attribute | fixed | [18.21](18.21-nan-in-wrapped-tensors-is-signed.md) |
 | 19. The backhaul | A rollback never reaches a gateway whose link fades | fixed | [19.1](19.1-a-rollback-never-reaches-a-fading-gateway.md) |
 | 19. The backhaul | A rollback waits behind forgotten manifests | fixed | [19.2](19.2-a-rollback-waits-behind-manifests.md) |
 | 19. The backhaul | An island behind a gateway never catches up | fixed | [19.3](19.3-an-island-never-catches-up.md) |
@@ -365,17 +426,18 @@ The files here whose names begin with a letter are about bugs from before that r
 | 19. The backhaul | A restart throws away a half-fetched model | fixed | [19.7](19.7-a-restart-throws-away-a-half-fetched-model.md) |
 | 19. The backhaul | A shore that hears only a gateway signs no stage | fixed | [19.8](19.8-a-shore-with-only-a-gateway-signs-no-stage.md) |
 | 19. The backhaul | `publish` refuses a large delta on links | fixed | [19.9](19.9-publish-refuses-a-large-delta.md) |
-| 19. The backhaul | A restored shore that hears only a gateway does not get later releases | open | [19.13](19.13-shore-fetches-nothing-from-a-gateway.md) |
+| 19. The backhaul | A restored shore that hears only a gateway does not get later releases | fixed | [19.13](19.13-shore-fetches-nothing-from-a-gateway.md) |
 | 19. The backhaul | A rollback that only a gateway took is called unheard | open | [16.28](16.28-a-rollback-that-a-gateway-took-is-called-unheard.md) |
+| 19. The backhaul | A restored shore that hears only a gateway gets no whole model | open | [19.20](19.20-a-gateway-gives-shore-no-whole-model.md) |
 | 20. Stalls and the cap | Some random fleets settle late | open | [20.1](20.1-late-fleets-traced.md) |
-| 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | open |  |
-| 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | open |  |
+| 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | partly fixed | [20.50](20.50-a-pull-waits-for-ever-beside-a-slow-schedule.md) |
+| 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | partly fixed | [20.51](20.51-a-crowd-delays-a-rollback-on-the-slowest-radio.md) |
 | 20. Stalls and the cap | Long delays of frames stall a channel | open | [20.4](20.4-a-far-slower-channel-collapses.md) |
-| 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | open |  |
-| 20. Stalls and the cap | Many canaries' reports break the cap | open | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
-| 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | open |  |
-| 20. Stalls and the cap | A few random fleets break the cap | open | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
-| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | open | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | open | [20.52](20.52-two-parts-of-a-fleet-break-the-cap.md) |
+| 20. Stalls and the cap | Many canaries' reports break the cap | fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
+| 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | partly fixed | [20.53](20.53-rollbacks-in-a-crowd-break-the-cap.md) |
+| 20. Stalls and the cap | A few random fleets break the cap | partly fixed | [20.54](20.54-a-few-random-fleets-break-the-cap.md) |
+| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | partly fixed | [20.55](20.55-recalls-and-reports-on-the-slowest-radio.md) |
 | 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | partly fixed | [20.30](20.30-race-called-a-miss-met.md) |
 | 20. Stalls and the cap | A daemon was once killed by an unknown sender | partly fixed | [20.31](20.31-the-supervisor-killed-by-number.md) |
 | 20. Stalls and the cap | Three failures under load have no explanation | open |  |
@@ -384,6 +446,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | Caps that differ cripple a delivery | partly fixed | [20.32](20.32-caps-that-differ.md) |
 | 20. Stalls and the cap | A lost list holds up a stage | fixed | [20.40](20.40-a-lost-list-holds-up-a-stage.md) |
 | 20. Stalls and the cap | The forecast takes a late start for a slow pace | fixed | [20.41](20.41-a-late-start-is-taken-for-a-slow-pace.md) |
+| 20. Stalls and the cap | Talk alone holds up a pull under a cap | fixed | [20.56](20.56-talk-alone-holds-up-a-pull.md) |
 | 21. Rotations | An upload that crosses a rotation is called published, and does not exist | fixed | [21.10](21.10-an-upload-crosses-a-rotation.md) |
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
@@ -412,6 +475,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | A crew's rollback of a withdrawn version is forgotten if it comes home in an export | fixed | [21.50](21.50-a-rollback-in-an-export-is-forgotten.md) |
 | 21. Rotations | A gateway on 0.2.0 lets a revoked shore prove itself to the others | open | [21.51](21.51-a-revoked-shore-borrows-a-list.md) |
 | 21. Rotations | A number that was withdrawn after the export makes a later `rotate` refuse | open | [21.52](21.52-a-skipped-number-still-blocks-a-rotation.md) |
+| 21. Rotations | A restored shore's old order ends a confirmed hold | fixed | [21.60](21.60-a-backups-order-ends-a-hold.md) |
 | 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | fixed | [22.1](22.1-a-slow-upload-is-cleared-away.md) |
 | 22. The API under strain | One token's pollers shut out another token's rollback from the same address | fixed | [22.2](22.2-pollers-shut-out-a-rollback.md) |
 | 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |

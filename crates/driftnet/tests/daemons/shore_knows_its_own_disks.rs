@@ -26,6 +26,7 @@ fn assert_it_waits(harbour: &Harbour) {
 #[test]
 fn it_waits_while_neither_is_mounted_whatever_earlier_runs_have_left_underneath() {
     if !with_mounted("").arg("--version").output().is_ok_and(|it| it.status.success()) {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs a mount namespace");
         return eprintln!("skipped: this system allows no mount namespace");
     }
     let mut harbour = Harbour::new(&["auk"]);

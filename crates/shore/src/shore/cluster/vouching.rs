@@ -30,6 +30,8 @@ pub(super) struct Vouching {
     was_filled_with_tokens: bool,
     /// Whether the shore that filled the log had shared another before.
     was_refilled: bool,
+    /// Only the first shore founds a log, so any other that fills one has shared another, whatever its entries say.
+    was_filled_by_another: bool,
     /// Whether the seal was broken at the last review.
     was_broken: bool,
     /// The shores that have given the log all that they have, or have had time to. One on 0.2.0 writes only if it has news.
@@ -43,9 +45,11 @@ impl Cluster {
     /// Call before the page is counted as read.
     pub(super) fn note_origin_of(&mut self, page: &Page) {
         if self.log.length() == 0 {
-            let was_refilled = page.first_writer.is_some_and(|it| it != BoatId::SHORE);
-            self.vouching =
-                Vouching { takes_tokens: self.vouching.takes_tokens, was_refilled, ..Vouching::default() };
+            self.vouching = Vouching {
+                takes_tokens: self.vouching.takes_tokens,
+                was_filled_by_another: page.first_writer.is_some_and(|it| it != BoatId::SHORE),
+                ..Vouching::default()
+            };
         }
         self.vouching.merged.extend(&page.mergers);
         let filling = if self.log.is_complete { &[] } else { &page.items[..page.filling] };
@@ -65,7 +69,11 @@ impl Cluster {
 
     fn is_log_in_doubt(&self) -> bool {
         match self.log.seals.state() {
-            Seal::Absent => self.vouching.was_refilled || self.log.seals.was_put_back,
+            Seal::Absent => {
+                self.vouching.was_filled_by_another
+                    || self.vouching.was_refilled
+                    || self.log.seals.was_put_back
+            }
             seal => seal == Seal::Broken,
         }
     }
