@@ -875,3 +875,12 @@ The relay replays single frames at distant stations, and `listen_for_mates` take
 | 9412 | It believed a boat's last status about a delta that newer releases had since pushed out. | The boat logged enough newer releases after that status. |
 
 No kind of excuse was added, and none was made for the load.
+
+## Six runs after the next fixes
+
+These were played on the program of 24ea5b53, with the corrected check.
+
+| Run | Kind | Result |
+|---|---|---|
+| 9702, 9703, 9706 | `api`, `weather`, `shores-and-tracks` | All kept |
+| 9701, 9704, 9705 | `keys`, `starts`, `by-hand` | **Broken:** 9, 2 and 1 needless stops. Of the six that we read, five were of a detector that was already off, and one of a sound version 1. They have not been traced. |
