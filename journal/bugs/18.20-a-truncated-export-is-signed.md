@@ -7,7 +7,7 @@
 | File | Cause | Fix |
 |---|---|---|
 | `torch.export` | Any end record in the last 64 kB passed for the archive's own. This format stores another zip archive near its end. | The record must point to a directory in this file. |
-| PyTorch's older format, named `.pth.tar` | Only four endings were read as PyTorch. | Its files are known by their first bytes. |
+| PyTorch's older format, named `.pth.tar` | Only four endings were read as PyTorch. | Two more are. Reading every file's first bytes was tried, and broke `a_checkpoint_that_is_replaced_or_still_growing_is_refused`. |
 | HDF5 with a user block | The superblock was sought only at the start. | It is sought at every place that the format allows. |
 | GGUF that ends in a tensor of Q8_1 | A block has 36 bytes in ggml, and 40 in Python's library. | A file that is too long for the first must be long enough for the second. |
 

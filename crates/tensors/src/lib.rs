@@ -136,14 +136,15 @@ fn parse_all(model: &dyn ModelSource) -> Found {
     found
 }
 
-/// PyTorch's files go by many names, and so are known by their first bytes.
+/// A file that is not named like a known format has no tensors.
 fn parse(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<Contents> {
     let tensors = match extension(path).as_str() {
         "onnx" => return onnx::contents(model, path, place),
         "safetensors" => return safetensors::contents(model, place),
         "gguf" => gguf::tensors(model, place)?,
         "npy" => npy::tensors(model, place)?,
-        _ => torch::tensors(model, place)?,
+        "bin" | "ckpt" | "pt" | "pt2" | "pth" | "tar" => torch::tensors(model, place)?,
+        _ => Vec::new(),
     };
     Ok(Contents { tensors, note: None })
 }

@@ -15,6 +15,8 @@ use super::timers;
 const OF_THE_CAP: f64 = 0.35;
 /// A schedule's rests bound its symbols. Other frames may spend this part of what its spells leave of the cap.
 const OF_WHAT_SPELLS_LEAVE: f64 = 0.6;
+/// A cap of up to so many bits a second is small. A guess.
+const SMALL_CAP: f64 = 700_000.0;
 
 pub(super) struct Account {
     air: TokenBucket,
@@ -62,10 +64,11 @@ impl Account {
         self.air.ready_at()
     }
 
-    /// When there is next room for a pulled symbol. A crowd's talk alone can keep the account overdrawn, so there is
-    /// always room for one sender at a pull's own pace.
-    pub fn room_for_a_pull_at(&self) -> Time {
-        if self.rival_heard_at.is_some() { self.room_at() } else { Time::default() }
+    /// When there is next room for a pulled symbol. A crowd's talk alone can keep a small account overdrawn, so that
+    /// always has room for one sender at a pull's own pace.
+    pub fn room_for_a_pull_at(&self, radio: &Radio) -> Time {
+        let is_large = radio.bits_per_second as f64 * radio.share > SMALL_CAP;
+        if is_large || self.rival_heard_at.is_some() { self.room_at() } else { Time::default() }
     }
 }
 
@@ -97,12 +100,12 @@ mod tests {
         let radio = Radio { kind: RadioKind::Channel, bits_per_second: 100_000, share: 0.2 };
         let mut account = Account::new();
         (0..100).for_each(|_| account.charge(Time(0), &radio, MAX_DATAGRAM, false, false));
-        assert_eq!(account.room_for_a_pull_at(), Time(0));
+        assert_eq!(account.room_for_a_pull_at(&radio), Time(0));
         account.charge(Time(0), &radio, MAX_DATAGRAM, true, false);
         account.charge_own_symbol(Time(0), &radio, MAX_DATAGRAM, false);
-        assert!(account.room_for_a_pull_at() >= Time(0) + CAP_WINDOW);
+        assert!(account.room_for_a_pull_at(&radio) >= Time(0) + CAP_WINDOW);
         account.charge_own_symbol(Time(0) + CAP_WINDOW, &radio, MAX_DATAGRAM, false);
-        assert_eq!(account.room_for_a_pull_at(), Time(0));
+        assert_eq!(account.room_for_a_pull_at(&radio), Time(0));
     }
 
     #[test]

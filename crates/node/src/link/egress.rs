@@ -206,7 +206,7 @@ impl Egress {
 
     /// When that account next has room for a pulled symbol.
     pub fn room_for_a_pull_at(&self) -> Time {
-        self.account.room_for_a_pull_at()
+        self.account.room_for_a_pull_at(&self.radio)
     }
 
     /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
