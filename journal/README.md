@@ -14,7 +14,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | **What shore has confirmed** | [an all-clear](258-an-all-clear-needs-the-boats-own-word.md) · [duties from the log](275-duties-come-from-the-log.md) · [one queue of orders](276-one-queue-of-orders.md) · [a late entry goes last](280-a-late-entry-goes-last.md) · [trusting a token](281-when-a-token-is-trusted.md) · [earning the lead](282-earning-the-lead.md) · [one clock](283-one-clock-for-all-shores.md) · [one gate for being current](302-one-gate-for-being-current.md) · [when a restore has caught up](303-when-a-restore-has-caught-up.md) · [a seal on the shared log](304-a-seal-on-the-shared-log.md) · [a shore answers for what it staged](305-a-shore-answers-for-what-it-staged.md) · [exit code 0 means that both places have the order](322-exit-0-means-both-places.md) · [which models shore's second place keeps](323-models-in-the-second-place.md) · [shore remembers each release and rollback that it took](325-shore-remembers-what-it-took.md) · [when the shores' word is proof](340-the-shores-word.md) · [where shore's disks are](341-where-shores-disks-are.md) · [one home for a version's settings](344-one-home-for-a-versions-settings.md) · [who answers for a rollback](345-who-answers-for-a-rollback.md) |
 | **On the air and the backhaul** | [what crosses a slow backhaul, and in what order](314-what-crosses-a-slow-backhaul.md) · [the search for a model crosses the backhaul](315-the-search-crosses-the-backhaul.md) · [a release is remembered while it is some boat's newest](316-releases-in-service.md) · [a capped boat visits a schedule that keeps another cap](329-a-capped-boat-visits-other-schedules.md) · [one account for the radio (undone)](330-one-account-for-the-radio.md) · [one account for the radio, again](354-one-account-for-the-radio-again.md) |
 | **Models** | [what `fit` measures](290-what-fit-measures.md) · [frozen weights](291-frozen-weights-under-factors.md) · [files in the log](292-files-in-the-log.md) · [withdrawn releases](285-what-a-rotation-leaves-of-a-withdrawn-release.md) |
-| **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) |
+| **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) · [are those changed tests as strict?](364-are-the-third-changed-tests-as-strict.md) |
 
 ## Release 0.2.0
 

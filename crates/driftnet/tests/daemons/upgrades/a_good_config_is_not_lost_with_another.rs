@@ -105,7 +105,7 @@ fn on_inherited_commands() -> Harbour {
 fn withdrawn_commands_take_off_a_model_that_is_withdrawn_with_them_and_load_no_later_one() {
     let harbour = on_inherited_commands();
     harbour.at_shore("export records --records-only");
-    harbour.ok(&format!("rotate release --withdraw 2 --withdraw {CONFIG}:2 --fleet fleet --records records"));
+    harbour.ok(&format!("rotate root --withdraw 2 --withdraw {CONFIG}:2 --fleet fleet --records records"));
     harbour.at_shore("import fleet/amendments --withdraw");
     harbour.wait_on("auk", "default", 1);
     assert_eq!(harbour.read("auk/has"), "thief 1\n");
