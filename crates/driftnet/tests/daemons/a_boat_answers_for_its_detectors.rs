@@ -1,10 +1,10 @@
 //! The detector here is another service, which outlives the daemon. The file `has` names its version.
 
 use std::{
-    fs,
+    env, fs,
     io::Write,
     os::unix::fs::PermissionsExt,
-    process::{Command, Stdio},
+    process::{self, Command, Stdio},
     thread,
     time::{Duration, Instant},
 };
@@ -172,6 +172,9 @@ fn a_rolled_back_model_is_stopped_though_no_daemon_follows_the_one_that_died() {
 /// No daemon gets as far as a command, which would end the deputies before its own.
 #[test]
 fn and_only_once_though_several_daemons_have_died() {
+    if has_run_among_its_own_processes() {
+        return;
+    }
     let (mut harbour, disk) = (on_version_2(&commands(LOAD)), FaultyDisk::new());
     harbour.stop("auk", Signal::TERM);
     harbour.at_shore("rollback 2");
@@ -180,11 +183,27 @@ fn and_only_once_though_several_daemons_have_died() {
         let before = Vec::from_iter(deputies(&harbour));
         harbour.start_with("auk", disk.driftnet());
         harbour.wait_until("it has a deputy", || deputies(&harbour).any(|it| !before.contains(&it)));
-        thread::sleep(Duration::from_secs(2));
+        harbour.wait_until("no earlier one is left", || !deputies(&harbour).any(|it| before.contains(&it)));
         harbour.stop("auk", Signal::KILL);
     }
     harbour.wait_until("every deputy is gone", || deputy(&harbour).is_none());
     assert_eq!(harbour.read("auk/stops"), "\n");
+}
+
+/// Runs the calling test again in a namespace, if one can be made. A search of the processes is quick there, where it
+/// takes seconds beside all the other tests' daemons.
+fn has_run_among_its_own_processes() -> bool {
+    let passes = |words: &[&str]| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--pid", "--kill-child", "--mount-proc"]).args(words);
+        unshare.status().is_ok_and(|status| status.success())
+    };
+    if process::id() == 1 || !passes(&["true"]) {
+        return false;
+    }
+    let (program, test) = (env::current_exe().unwrap(), thread::current());
+    assert!(passes(&[program.to_str().unwrap(), "--exact", test.name().unwrap()]));
+    true
 }
 
 #[test]

@@ -165,6 +165,8 @@ fn an_exclusion_outlasts_its_stage_and_the_last_stage_says_whom_it_takes_in() {
 fn status_says_that_a_pause_keeps_a_boat_held_back() {
     let harbour = larger_fleet();
     harbour.at_shore("rollout 2 --stages 100 --soak 1h --hold-back 16");
+    // A pause that comes before the stage is signed leaves no boat to hold back.
+    harbour.wait_until("a boat is held back", || harbour.at_shore("status").contains("Held back for"));
     harbour.at_shore("rollout 2 pause");
     let status = harbour.at_shore("status");
     assert!(status.contains("Held back until the paused version is resumed"), "{status}");

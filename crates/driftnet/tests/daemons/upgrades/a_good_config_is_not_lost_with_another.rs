@@ -1,4 +1,7 @@
-use std::{fs, thread, time::Duration};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use driftnet_launcher::Slots;
 use rustix::process::Signal;
@@ -221,8 +224,11 @@ fn a_held_boat_does_not_look_back() {
     let mut harbour = about_to_look_back();
     harbour.at_shore("hold 6h auk --wait");
     harbour.stop("shore", Signal::TERM);
-    thread::sleep(Duration::from_secs(80));
-    assert!(harbour.events("auk", "looking_back").is_empty(), "it looked back");
+    let began = Instant::now();
+    harbour.wait_until("it has had the time", || {
+        assert!(harbour.events("auk", "looking_back").is_empty(), "it looked back");
+        began.elapsed() > Duration::from_secs(115)
+    });
 }
 
 /// A known issue: journal/bugs/4.109-past-the-last-good-config.md.
