@@ -184,6 +184,7 @@ fn and_only_once_though_several_daemons_have_died() {
         harbour.start_with("auk", disk.driftnet());
         harbour.wait_until("it has a deputy", || deputies(&harbour).any(|it| !before.contains(&it)));
         harbour.wait_until("no earlier one is left", || !deputies(&harbour).any(|it| before.contains(&it)));
+        assert_eq!(harbour.read("auk/stops"), "", "an earlier deputy stayed until the deadline");
         harbour.stop("auk", Signal::KILL);
     }
     harbour.wait_until("every deputy is gone", || deputy(&harbour).is_none());
