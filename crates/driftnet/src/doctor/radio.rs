@@ -27,6 +27,8 @@ const NOISE: f64 = 2000.0;
 const ODD_REPEATS: u8 = 3;
 const FLOOD_ADVICE: &str =
     "a release would jam the fleet. Put Driftnet below the mesh layer, as docs/radio.md shows";
+const TOO_FAST_TO_TELL: &str = "not checked, since the radio is too fast for a second hop to be timed; test it with \
+    tcpdump, as docs/radio.md shows";
 
 pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<()> {
     if let Some(name) = &config.radio.interface {
@@ -53,7 +55,12 @@ pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<
     let radio = config.radio.nominal();
     let airtime = radio.bare_airtime(MAX_DATAGRAM).as_micros() as f64;
     findings.check("rate", rate(&paths, airtime, radio.bits_per_second as f64));
-    findings.check("flooding", flooding(&paths, airtime));
+    let could_hide_a_hop = config.radio.broadcast().is_some()
+        && paths.iter().filter_map(frame_time).chain([airtime]).any(|it| it <= NOISE);
+    match flooding(&paths, airtime) {
+        Ok(_) if could_hide_a_hop => findings.add("flooding", Grade::Warning, TOO_FAST_TO_TELL),
+        verdict => findings.check("flooding", verdict),
+    }
     Ok(())
 }
 

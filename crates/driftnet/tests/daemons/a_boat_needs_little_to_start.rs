@@ -30,15 +30,31 @@ fn wait_loaded(harbour: &Harbour, version: &str) {
     harbour.wait_until(&format!("the detector has {version}"), || harbour.read("auk/loaded") == version);
 }
 
-#[test]
-fn with_no_radio_it_loads_takes_a_rollback_by_hand_and_joins_in_later() {
-    let mut harbour = after_a_power_cut();
+fn take_the_port(harbour: &Harbour) -> Option<UdpSocket> {
     // Any process that is between fork and exec still holds its parent's sockets.
     let mut taken = None;
     harbour.wait_until("the test holds the boat's port", || {
         taken = UdpSocket::bind(harbour.address("auk")).ok();
         taken.is_some()
     });
+    taken
+}
+
+/// A known issue: journal/bugs/17.150-the-radios-port-and-floods.md.
+#[test]
+#[should_panic(expected = "gave up waiting until it hears the rollback")]
+fn another_program_cannot_keep_a_boat_off_the_air() {
+    let mut harbour = after_a_power_cut();
+    let _taken = take_the_port(&harbour);
+    harbour.start("auk");
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("it hears the rollback", || harbour.count("auk", "heard_rollback", 2) > 0);
+}
+
+#[test]
+fn with_no_radio_it_loads_takes_a_rollback_by_hand_and_joins_in_later() {
+    let mut harbour = after_a_power_cut();
+    let taken = take_the_port(&harbour);
     harbour.start("auk");
     assert_eq!(harbour.events("auk", "no_radio").len(), 1);
     wait_loaded(&harbour, "2");

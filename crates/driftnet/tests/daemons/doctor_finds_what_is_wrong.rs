@@ -19,12 +19,12 @@ use crate::harbour::{DRIFTNET, Harbour};
 const BITS_PER_SECOND: u64 = 300_000;
 
 /// A transmitter. It sends what it is given, one frame at a time, to the stations and radios in its range.
-fn radio(socket: &UdpSocket, stations: Vec<SocketAddr>, next: Option<Radio>) -> Radio {
+fn radio(socket: &UdpSocket, bits_per_second: u64, stations: Vec<SocketAddr>, next: Option<Radio>) -> Radio {
     let (socket, (queue, frames)) = (socket.try_clone().unwrap(), mpsc::channel::<(Instant, Vec<u8>)>());
     thread::spawn(move || {
         let mut free_at = Instant::now();
         for (queued_at, frame) in frames {
-            let airtime = Duration::from_micros((frame.len() as u64 + 28) * 8_000_000 / BITS_PER_SECOND);
+            let airtime = Duration::from_micros((frame.len() as u64 + 28) * 8_000_000 / bits_per_second);
             free_at = free_at.max(queued_at) + airtime;
             thread::sleep(free_at - Instant::now());
             stations.iter().for_each(|station| _ = socket.send_to(&frame, station));
@@ -38,17 +38,18 @@ type Radio = mpsc::Sender<(Instant, Vec<u8>)>;
 
 /// Shore's radio reaches `direct`, and another radio repeats each frame to `repeated`. Returns the findings.
 fn examine(rate: &str, direct: &[&str], repeated: &[&str]) -> Value {
-    examine_with_loss(rate, direct, repeated, 0)
+    examine_over(BITS_PER_SECOND, rate, direct, repeated, 0)
 }
 
 /// Of every ten full frames that the doctor sends, the first `tenths` are lost.
-fn examine_with_loss(rate: &str, direct: &[&str], repeated: &[&str], tenths: usize) -> Value {
+fn examine_over(true_rate: u64, rate: &str, direct: &[&str], repeated: &[&str], tenths: usize) -> Value {
     let mut harbour = Harbour::new(&["near", "far"]);
     let relay = UdpSocket::bind((*harbour.address("shore").ip(), 0)).unwrap();
     let addresses =
         |boats: &[&str]| boats.iter().map(|boat| harbour.address(boat).into()).collect::<Vec<_>>();
     let boats: Vec<SocketAddr> = addresses(&["near", "far"]);
-    let first = radio(&relay, addresses(direct), Some(radio(&relay, addresses(repeated), None)));
+    let second = radio(&relay, true_rate, addresses(repeated), None);
+    let first = radio(&relay, true_rate, addresses(direct), Some(second));
     let config =
         format!("[radio]\nkind = 'channel'\nrate = '{rate}'\nbroadcast = '{}'", relay.local_addr().unwrap());
     fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
@@ -102,7 +103,7 @@ fn a_radio_that_is_slower_than_configured_is_noticed() {
 #[test]
 fn loss_beyond_what_is_promised_is_noticed() {
     for (tenths, grade) in [(2, "ok: "), (4, "warning: "), (7, "problem: ")] {
-        let findings = examine_with_loss("300kbps", &["near"], &[], tenths);
+        let findings = examine_over(BITS_PER_SECOND, "300kbps", &["near"], &[], tenths);
         assert_says(
             &findings,
             "radio",
@@ -119,6 +120,12 @@ fn flooding_is_noticed_when_frames_come_twice() {
 #[test]
 fn flooding_is_noticed_when_the_mesh_hides_the_copies() {
     assert_says(&examine("300kbps", &["near"], &["far"]), "flooding", "station 2 is reached through another");
+}
+
+#[test]
+fn a_radio_that_is_too_fast_to_be_tested_for_flooding_does_not_pass() {
+    let findings = examine_over(50_000_000, "50Mbps", &["near"], &["far"], 0);
+    assert!(findings["flooding"].as_str().is_some_and(|said| !said.starts_with("ok")), "{findings:#}");
 }
 
 #[test]
