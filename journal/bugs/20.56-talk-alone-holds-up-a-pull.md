@@ -14,5 +14,8 @@
 
 **Cost.** A sender that hears no other keeps its usual pace beside reports, and beside a rollback once the quiet period is over. That is about 2% of the air in this story. A liar that sends symbols as well as talk can still make a pull eight times slower.
 
-**It applies only to a cap of up to 700 kbps.** Applied to every cap, it kept the saved story 1001352, at 800 kbps, from settling, and we did not trace why. Larger caps therefore went back to giving way always, and that story settles in 2,065 s of its 2,280.
-The threshold was chosen to lie between the two stories, so 1001352 may pass only by its dice.
+**It applies only while talk alone overdraws the account.** At first it applied to any sender with no rival, even one whose own symbols had
+overdrawn the account. The saved story 1001352, at 800 kbps, then did not settle. For a while we limited the fix to caps of up to 700 kbps, a
+threshold that was chosen only to lie between the two stories. On seven other seeds that story settles with the threshold or without, so it had failed mostly by its dice.
+A second bucket, which is charged for everything but symbols, now asks the real question, and the threshold is gone.
+`the_only_sender_gives_way_to_its_own_symbols_under_any_cap` shows the difference.

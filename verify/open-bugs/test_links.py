@@ -21,6 +21,7 @@ def test_a_link_far_below_its_rate_raises_no_alert():
     publish(retrained("v2", 5_000_000), "--yes")
 
     def is_done_or_told():
-        return status("auk")["releases"][0]["built"] or status()["alerts"]
+        is_built = any(it["version"] == 2 and it["built"] for it in status("auk")["releases"])
+        return is_built or status()["fleet"]["alerts"]
 
     demand(until(is_done_or_told, 180), "three minutes into a delivery of two seconds, shore has no alert")

@@ -80,7 +80,7 @@ impl Import {
         if !is_from_a_station && !self.withdraw_unnamed {
             ensure_only_the_named_go(&known, &withdrawn, after.trust())?;
         }
-        if !is_from_a_station && !has_deltas {
+        if !is_from_a_station {
             ensure_one_folder_signed(&file, &trust, after.trust())?;
         }
         let rotates = after.trust().epoch() != trust.epoch();

@@ -138,6 +138,14 @@ fn what_an_old_copy_signs_is_refused_if_it_would_be_lost_or_undo_a_change() {
 }
 
 #[test]
+fn so_is_the_file_of_a_track_that_it_has_added() {
+    let harbour = with_an_old_copy("label auk --add north");
+    harbour.ok("label brant --add north --fleet old");
+    harbour.ok("new-track sorter --model model1 --fleet old");
+    harbour.refused("import old/sorter.track --config shore/driftnet.toml", &["old copy"]);
+}
+
+#[test]
 fn an_earlier_file_can_be_imported_again_and_an_old_copy_can_still_revoke() {
     let harbour = with_an_old_copy("label auk --add north");
     harbour.copy("fleet/amendments", "earlier");

@@ -158,7 +158,7 @@ impl Air for Sender<'_> {
     }
 
     fn room_at(&self) -> Time {
-        self.egress.room_for_a_pull_at()
+        self.egress.room_for_a_pull_at(self.now)
     }
 
     fn clear_at(&self) -> Time {

@@ -6,6 +6,8 @@
 //!
 //! A liar can keep the account overdrawn, so whatever gives way must only slow down, and never stop.
 
+use std::iter;
+
 use driftnet_base::{CAP_WINDOW, Radio, RadioKind, Time, TokenBucket};
 
 use super::timers;
@@ -15,32 +17,37 @@ use super::timers;
 const OF_THE_CAP: f64 = 0.35;
 /// A schedule's rests bound its symbols. Other frames may spend this part of what its spells leave of the cap.
 const OF_WHAT_SPELLS_LEAVE: f64 = 0.6;
-/// A cap of up to so many bits a second is small. A guess.
-const SMALL_CAP: f64 = 700_000.0;
 
 pub(super) struct Account {
     air: TokenBucket,
+    /// What the account would be if there were no symbols.
+    talk: TokenBucket,
     /// When another station's symbol was last heard, unless this station has since found itself the only sender.
     rival_heard_at: Option<Time>,
 }
 
 impl Account {
     pub fn new() -> Self {
-        Self { air: TokenBucket::new(timers::ACCOUNT_SAVINGS), rival_heard_at: None }
+        let bucket = || TokenBucket::new(timers::ACCOUNT_SAVINGS);
+        Self { air: bucket(), talk: bucket(), rival_heard_at: None }
     }
 
     pub fn charge(&mut self, now: Time, radio: &Radio, len: usize, is_symbol: bool, has_schedule: bool) {
         if is_symbol {
             self.rival_heard_at = Some(now);
         }
-        let counts = is_kept(radio) && !(is_symbol && has_schedule);
-        // The debt is bounded, so that the account recovers soon after a liar stops.
-        if counts && self.room_at() <= now + CAP_WINDOW {
-            let allowed = match has_schedule {
-                true => (radio.share - radio.duty().get()) * OF_WHAT_SPELLS_LEAVE,
-                false => radio.share * OF_THE_CAP,
-            };
-            self.air.overdraw(now, radio.bare_airtime(len).div_f64(allowed));
+        if !is_kept(radio) || is_symbol && has_schedule {
+            return;
+        }
+        let allowed = match has_schedule {
+            true => (radio.share - radio.duty().get()) * OF_WHAT_SPELLS_LEAVE,
+            false => radio.share * OF_THE_CAP,
+        };
+        for bucket in iter::once(&mut self.air).chain((!is_symbol).then_some(&mut self.talk)) {
+            // The debt is bounded, so that the account recovers soon after a liar stops.
+            if bucket.ready_at() <= now + CAP_WINDOW {
+                bucket.overdraw(now, radio.bare_airtime(len).div_f64(allowed));
+            }
         }
     }
 
@@ -64,11 +71,10 @@ impl Account {
         self.air.ready_at()
     }
 
-    /// When there is next room for a pulled symbol. A crowd's talk alone can keep a small account overdrawn, so that
-    /// always has room for one sender at a pull's own pace.
-    pub fn room_for_a_pull_at(&self, radio: &Radio) -> Time {
-        let is_large = radio.bits_per_second as f64 * radio.share > SMALL_CAP;
-        if is_large || self.rival_heard_at.is_some() { self.room_at() } else { Time::default() }
+    /// When there is next room for a pulled symbol. If a crowd's talk alone overdraws the account, waiting makes no room, so
+    /// the only sender keeps a pull's own pace.
+    pub fn room_for_a_pull_at(&self, now: Time) -> Time {
+        if self.talk.ready_at() > now && self.rival_heard_at.is_none() { now } else { self.room_at() }
     }
 }
 
@@ -100,12 +106,22 @@ mod tests {
         let radio = Radio { kind: RadioKind::Channel, bits_per_second: 100_000, share: 0.2 };
         let mut account = Account::new();
         (0..100).for_each(|_| account.charge(Time(0), &radio, MAX_DATAGRAM, false, false));
-        assert_eq!(account.room_for_a_pull_at(&radio), Time(0));
+        assert_eq!(account.room_for_a_pull_at(Time(0)), Time(0));
         account.charge(Time(0), &radio, MAX_DATAGRAM, true, false);
         account.charge_own_symbol(Time(0), &radio, MAX_DATAGRAM, false);
-        assert!(account.room_for_a_pull_at(&radio) >= Time(0) + CAP_WINDOW);
+        assert!(account.room_for_a_pull_at(Time(0)) >= Time(0) + CAP_WINDOW);
         account.charge_own_symbol(Time(0) + CAP_WINDOW, &radio, MAX_DATAGRAM, false);
-        assert_eq!(account.room_for_a_pull_at(&radio), Time(0));
+        assert_eq!(account.room_for_a_pull_at(Time(0)), Time(0));
+    }
+
+    #[test]
+    fn the_only_sender_gives_way_to_its_own_symbols_under_any_cap() {
+        for bits_per_second in [100_000, 2_000_000] {
+            let radio = Radio { kind: RadioKind::Channel, bits_per_second, share: 0.5 };
+            let mut account = Account::new();
+            (0..10_000).for_each(|_| account.charge_own_symbol(Time(0), &radio, MAX_DATAGRAM, false));
+            assert!(account.room_for_a_pull_at(Time(0)) >= Time(0) + CAP_WINDOW);
+        }
     }
 
     #[test]

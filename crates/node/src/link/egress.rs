@@ -205,8 +205,8 @@ impl Egress {
     }
 
     /// When that account next has room for a pulled symbol.
-    pub fn room_for_a_pull_at(&self) -> Time {
-        self.account.room_for_a_pull_at(&self.radio)
+    pub fn room_for_a_pull_at(&self, now: Time) -> Time {
+        self.account.room_for_a_pull_at(now)
     }
 
     /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
