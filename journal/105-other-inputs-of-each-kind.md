@@ -56,7 +56,7 @@ the minutes after it landed. The other 18:
 | Cases | Why | Adapted copy |
 |---|---|---|
 | `pull_breaks_the_cap` (two), `slow_radio_breaks_the_cap` | The setting is refused, as in 0.1.0. | None is needed. |
-| `excused_restart…`, `reboot_during_activate…`, `restore_confirms_damaged_backup`, `rollback_confirmed_from_page_cache_only` | They fail on 0.1.0 too, by its own rulings. | All hold, before the new verdict. |
+| `excused_restart…`, `reboot_during_activate…`, `restore_confirms_damaged_backup`, `rollback_confirmed_from_page_cache_only` | They fail on 0.1.0 too, by its own design. | All hold, before the new verdict. |
 | `recall_alert_ends_when_the_audit_log_moves_on` | It runs into the limit of 1,000 releases, as on 0.1.0. It also showed a regression, now mended: 64 releases ended a standing alert. | It holds, with 300 releases. |
 | `onnx_recipe…` (two), `root_detector_pycache…` | Their ONNX files are noise, which now needs `--yes`. | All hold. |
 | `dashboard_offers_promote…`, `hung_orders_shut_out_rollback` | Boats switch in turns, so the set-up waits too briefly. | Both hold. |

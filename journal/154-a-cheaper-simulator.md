@@ -28,5 +28,5 @@ The first, second and last were timed together, side by side with the old progra
 | `bay-channel` | 5.2 | 4.1 |
 
 **What is left** on a channel is flat: no function has 3%. [An earlier entry](57-what-a-run-costs.md) puts that down to cache misses, since a boat hears three symbols and then waits
-for 999 others. This machine has no counters to confirm it, and huge pages were already in use. Delivering a listener's symbols in larger batches would help, but any symbol can make a boat act,
+for 999 others. The computer that ran it had no counters to confirm it, and huge pages were already in use. Delivering a listener's symbols in larger batches would help, but any symbol can make a boat act,
 so histories would change. We did not try it.

@@ -1,10 +1,10 @@
 # Are the changed tests as strict?
 
-A round of fixes changes many tests, and could ease one unnoticed. An independent check of the tests therefore read every line that was removed or changed between c835775c and 58ec6c9a in the crates' tests,
+A long series of fixes changes many tests, and could ease one unnoticed. An independent check of the tests therefore read every line that was removed or changed between c835775c and 58ec6c9a in the crates' tests,
 their unit tests, their shared set-up, the lab, `verify/` and CI, whether or not its author had declared it. It built nothing and ran no test. It only replayed one test's scenario with programs that were already built.
 
 Of the existing tests, 27 changed in their own text, and 16 more changed in meaning through one shared function.
-**Of those 43, 12 are as strict, 6 are stricter, 21 follow a ruling, and 4 were eased. One of the four has been restored, and three are still eased at 58ec6c9a.**
+**Of those 43, 12 are as strict, 6 are stricter, 21 follow a decision of the design, and 4 were eased. One of the four has been restored, and three are still eased at 58ec6c9a.**
 No seed, scenario or checker of the simulator or the swarm changed. No test was dropped without a successor, and none was newly ignored or marked `should_panic`.
 
 ## Eased
@@ -14,7 +14,7 @@ No seed, scenario or checker of the simulator or the swarm changed. No test was 
 | `even_after_its_rollout_was_complete`, `and_someone_is_told_if_another_station_brought_it` and `the_alert_for_a_number_far_ahead_ends_with_the_next_stage` | They used to run the real `rotate`. Their shared function `withdraw` now signs a rotation of 0.2.0's kind by hand, and deletes the lists of published files. These three reuse no number, so no ruling asks for that. They no longer show that today's rotation gives exit code 3, a notification and an alert. | **This is still to do.** These three should run `rotate --fleet fleet --records RECORDS release --withdraw VERSION` again, and leave those lists alone. |
 | `at_any_step_of_a_rollback_and_the_slot_never_starts_again` | It used to roll back just after the slot was kept. A new wait put that off until the run was steady, a minute later. | This was restored in 6e5c975f. It now waits only until both copies of `slots.json` show the kept slot's first strike. |
 
-## Required by a ruling
+## Required by the design
 
 | Test | Finding |
 |---|---|
@@ -29,7 +29,7 @@ No seed, scenario or checker of the simulator or the swarm changed. No test was 
 ## The test of kills
 
 This test failed, and its rollback was then moved from 60 s after the restart to 72 s. That is a looser limit. The check accepts it, because a boat that starts into a stage must now
-[wait for its baseline](bugs/5.1-a-boat-boots-into-a-release.md), and the old limit relied on boats skipping that wait. The ruling names no figure; 72 s is the sum of the timers and one second.
+[wait for its baseline](bugs/5.1-a-boat-boots-into-a-release.md), and the old limit relied on boats skipping that wait. The decision names no figure; 72 s is the sum of the timers and one second.
 The check replayed the test's 40 offsets, with 12 boats each, once for each row.
 
 | Program | Kills after the stage | Rollback after | Runs in which every boat ran the release | Slowest switch after the restart | Kills between a forward swap and its confirmation |

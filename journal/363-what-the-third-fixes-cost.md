@@ -1,4 +1,4 @@
-# What the third round of fixes cost the main job
+# What the third series of fixes cost the main job
 
 We repeated the measurement of [entry 335](335-what-the-later-fixes-cost.md) with f7173dfe and 24ea5b53, alternately and three times each. Each run played three fresh seeds on each radio:
 

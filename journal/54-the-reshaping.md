@@ -31,7 +31,7 @@ new file and two lines, and delivered at the first try.
 ## What failed
 
 - **It is not smaller.** Without tests and comments the protocol had 10,570 lines when the round began, 12,134 after the safety fixes, and 12,884 after this. The boundary
-  costs about 400 lines, and sharing small types saved far less than we guessed. With this round's later work it has about 13,900.
+  costs about 400 lines, and sharing small types saved far less than we guessed. With the work that followed it has about 13,900.
 - We dropped a check on how often a neighbour's beacons are heard, as it evicted real neighbours in a crowd. A liar that repeats beacons to boats that cannot hear each other then stalled a
   release for 250 s against 50: the wrong sender kept winning. Now a boat that reports nothing of three of a sender's rounds weighs a tenth with that sender. The worst of 24 seeds took 72 s.
 - `cargo-mutants` has been run on all of the transfer's pure parts, and on [four fifths of the rest](#mutants).

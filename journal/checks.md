@@ -624,7 +624,7 @@ All of these are open.
 - **L. A detector was without a model for 0.1 s after a pause of 21 s.** The boat was frozen as it reverted from version 4 to 3, and woke to hear that 3 was rolled back too. Version 4 was still loaded, so the stop was probably right.
   The check looks only at the version that `stop` names, and does not excuse it.
 
-`capped`, `captured-rollouts` and the trials of the air, of boats and of keys were not run in this round. On the last build, 1ca9c822, only 9117 and the 34 cases were run.
+`capped`, `captured-rollouts` and the trials of the air, of boats and of keys were not run this time. On the last build, 1ca9c822, only 9117 and the 34 cases were run.
 
 ## Several shores, tracks and fitting
 
