@@ -21,7 +21,7 @@ def test_a_link_far_below_its_rate_raises_no_alert():
     publish(retrained("v2", 5_000_000), "--yes")
 
     def is_done_or_told():
-        is_built = any(it["version"] == 2 and it["built"] for it in status("auk")["releases"])
-        return is_built or status()["fleet"]["alerts"]
+        has_come = any(it["held_bytes"] >= 5_000_000 for it in status("auk")["releases"])
+        return has_come or status()["fleet"]["alerts"]
 
     demand(until(is_done_or_told, 180), "three minutes into a delivery of two seconds, shore has no alert")

@@ -27,6 +27,16 @@ CHANGED_STEPS: list[tuple[str, str, str]] = [
         "port=$((port + 1))\ndone\n",
         "port=$((port + 1))\ndone\nprintf '[notify]\\ncommand = \"true\"\\n' >> shore/driftnet.toml\n",
     ),
+    # A restored or replaced shore now waits until most boats have reported.
+    *(
+        ("drill", f'runbook.md "{heading}"\n', f'runbook.md "{heading}"\neventually is_current\n')
+        for heading in ["From a backup", "Making another"]
+    ),
+    (
+        "drill",
+        "\nrestored_shore() {",
+        "\nis_current() { on shore status --json | grep 'may_be_old.:false' >/dev/null; }\nrestored_shore() {",
+    ),
 ]
 
 # `auk` hears the new shore itself, and `cormorant` only through `brant`.

@@ -11,7 +11,7 @@ mod speed;
 mod survey;
 mod timers;
 
-use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread};
+use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Ledgers, Radio, Retention};
@@ -28,6 +28,7 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config,
+    lock::Taken,
     overlay::Overlay,
     own_tracks,
     status::words,
@@ -165,16 +166,27 @@ fn bind(config: &Config, findings: &mut Findings) {
     }
 }
 
+/// A daemon that has taken the data folder and does not answer yet is starting, and is waited for.
 fn records(config: &Config) -> Result<Ledgers> {
-    let station = Client::new(config);
+    let (station, began) = (Client::new(config), Instant::now());
     let ask_again = |_| {
         thread::sleep(timers::DAEMON_START_DELAY);
         station.ledgers()
     };
-    station.ledgers().or_else(ask_again).or_else(|_| {
-        let contents = Data::open_both(config, timers::DAEMON_START_DELAY)?.contents;
-        Ok(Ledgers::with_records(contents.trust, &contents.records))
-    })
+    loop {
+        let records = station.ledgers().or_else(ask_again).or_else(|_| {
+            let contents = Data::open_both(config, timers::DAEMON_START_DELAY)?.contents;
+            anyhow::Ok(Ledgers::with_records(contents.trust, &contents.records))
+        });
+        if !records.as_ref().is_err_and(|error| error.is::<Taken>()) {
+            return records;
+        }
+        ensure!(
+            began.elapsed() < timers::DAEMON_START_TIMEOUT,
+            "a daemon has taken {}, and does not answer; look at its log",
+            config.data.display()
+        );
+    }
 }
 
 fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
@@ -200,7 +212,7 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
 fn signer(config: &Config, ledger: &Ledger, findings: &mut Findings) {
     let key = identity::find_key(&config.identity, &ledger.trust().keys().rollout);
     let Some(key) = key.ok().filter(|key| key.is_outside()) else { return };
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     let tried =
         key.try_out().map(|()| format!("the rollout key signed in {} ms", began.elapsed().as_millis()));
     findings.check("signer", tried);

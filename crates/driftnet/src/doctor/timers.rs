@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How long to wait for a daemon that does not answer. It may be starting, and opening its data folder would lock it out.
 pub(super) const DAEMON_START_DELAY: Duration = Duration::from_secs(1);
+/// How long a daemon that has its data folder may take to answer.
+pub(super) const DAEMON_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// A shell finds out at once that it cannot run something, so the doctor does not wait for a long `check` to end.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest time for which the disk's speed is measured.

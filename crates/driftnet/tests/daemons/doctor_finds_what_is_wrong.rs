@@ -6,7 +6,7 @@ use std::{
     net::{SocketAddr, UdpSocket},
     os::unix::fs::PermissionsExt,
     path::Path,
-    process::Command,
+    process::{Command, Stdio},
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -14,7 +14,10 @@ use std::{
 
 use serde_json::Value;
 
-use crate::harbour::{DRIFTNET, Harbour};
+use crate::{
+    faulty_disk::{Calls, Effect, FaultyDisk},
+    harbour::{DRIFTNET, Harbour},
+};
 
 const BITS_PER_SECOND: u64 = 300_000;
 
@@ -132,6 +135,21 @@ fn a_radio_that_is_too_fast_to_be_tested_for_flooding_does_not_pass() {
 fn links_are_timed_beside_a_running_daemon() {
     let harbour = Harbour::running(&["auk", "brant"]);
     assert_says(&doctor(&harbour, "--config auk/driftnet.toml"), "radio", "answered: 2");
+}
+
+#[test]
+fn a_daemon_that_is_slow_to_start_is_no_problem() {
+    let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    let slow = disk.fault(Calls::ALL, "shore/data/records", Effect::Hang);
+    let mut shore = disk.driftnet();
+    harbour.group.spawn(shore.arg("shore").current_dir(harbour.path("shore")).stderr(Stdio::null())).unwrap();
+    harbour.wait_until("shore is opening its data folder", || slow.struck() > 0);
+    thread::scope(|scope| {
+        let findings = scope.spawn(|| doctor(&harbour, "--no-radio --config shore/driftnet.toml"));
+        thread::sleep(Duration::from_secs(8));
+        drop(slow);
+        assert_says(&findings.join().unwrap(), "disk", "ok: ");
+    });
 }
 
 #[test]
