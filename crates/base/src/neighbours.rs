@@ -21,6 +21,7 @@ const FORGOTTEN_AT_ONCE: usize = 32;
 const MAX_WITHOUT_KEY: usize = 8;
 /// A neighbour is forgotten after this long a silence, which is a few hellos in a row even in a crowd.
 const FORGET_AFTER: Duration = seconds(60);
+const STAYS_FOR: Duration = seconds(10);
 /// With the slowest hellos, a third of a crowd speaks in that time. If under one in this many do, it has gone or was made up.
 const HEARD_OF_A_CROWD: usize = 8;
 /// If all the boats that are equally far from shore draw a source twice, about this many seek out a nearer one.
@@ -37,6 +38,8 @@ pub struct Neighbours {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Neighbour {
+    /// When it entered the table.
+    met_at: Time,
     /// When any control frame last came from the neighbour.
     pub heard_at: Time,
     /// When its last hello came, and the digest of its records in that hello.
@@ -46,6 +49,13 @@ pub struct Neighbour {
     pub hops: u8,
     /// Whether it has been heard under the newest frame key.
     has_key: bool,
+}
+
+impl Neighbour {
+    /// Whether it has been heard for longer than a stray or replayed burst of frames lasts.
+    pub fn has_stayed(&self) -> bool {
+        self.heard_at - self.met_at >= STAYS_FOR
+    }
 }
 
 impl Neighbours {
@@ -152,11 +162,11 @@ impl Neighbours {
     }
 
     fn enter(&mut self, now: Time, boat: BoatId, digest: u64, has_key: bool) {
-        let hops = self.get(boat).map_or(UNREACHABLE, |neighbour| neighbour.hops);
+        let (met_at, hops) = self.get(boat).map_or((now, UNREACHABLE), |it| (it.met_at, it.hops));
         if self.count() == MAX_NEIGHBOURS && !self.contains(boat) {
             self.make_room();
         }
-        self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops, has_key });
+        self.table.insert(boat, Neighbour { met_at, heard_at: now, greeted_at: now, digest, hops, has_key });
     }
 
     /// Forgets the quietest neighbours. Those that are nearer to shore go last, since a crowd may have only one.

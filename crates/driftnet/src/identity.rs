@@ -195,6 +195,9 @@ pub fn read_aboard(folder: &Path) -> Result<RadioKeys> {
 /// Saves a key that succeeds another, under a name of its own. Returns its file.
 pub fn add_key<R: Role>(folder: &Path, key: &Key<R>) -> Result<PathBuf> {
     let path = folder.join(format!("{}-{}.key", R::NAME, key.public().fingerprint()));
+    if key.is_outside() {
+        files::replace(&outside_mark(folder, &key.public()), b"This key is kept outside Driftnet.\n")?;
+    }
     // A command that failed later on may have left the file of this same outside key.
     if read_key_file::<R>(&path).is_ok_and(|left| left.is_outside() && left.public() == key.public()) {
         files::replace_secret(&path, key.to_text().as_bytes())?;
@@ -202,6 +205,16 @@ pub fn add_key<R: Role>(folder: &Path, key: &Key<R>) -> Result<PathBuf> {
         files::create(&path, key.to_text().as_bytes(), files::SECRET)?;
     }
     Ok(path)
+}
+
+/// Whether the folder says that this key is kept outside Driftnet.
+pub fn is_outside<R: Role>(folder: &Path, key: &Public<R>) -> bool {
+    outside_mark(folder, key).exists() || find_key(folder, key).is_ok_and(|it| it.is_outside())
+}
+
+/// This stays in the folder when the key's own file goes to whoever signs with it.
+fn outside_mark<R: Role>(folder: &Path, key: &Public<R>) -> PathBuf {
+    folder.join(format!("outside-{}", key.fingerprint()))
 }
 
 pub fn write_key<R: Role>(folder: &Path, key: &Key<R>) -> Result<()> {

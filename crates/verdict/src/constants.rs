@@ -102,6 +102,8 @@ pub const NEARLY_ALL: f64 = 0.9;
 
 /// One fallen boat does not hold up a stage of this many, so that one captured boat cannot.
 pub const ONE_MAY_FALL_AMONG: usize = 5;
+/// A stage with fewer boats than this has none to spare, so a canary that goes silent is replaced.
+pub const SMALL_STAGE: usize = 9;
 /// Fallen boats hold up a large stage once they exceed the other boats' share by one in this many. Twelve captured boats
 /// in 900 are fewer.
 pub const FALLEN_ONE_IN: usize = 50;

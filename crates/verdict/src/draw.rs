@@ -86,28 +86,19 @@ pub fn draw(
     tour: &[Candidate],
     rng: &mut Rng,
 ) -> Result<Cohort, TooFewBoats> {
-    let mut taken = BitSet::default();
-    for stage in stages {
-        let Some(boats) = stage.boats else {
-            // A stage for everyone has been signed, so this one can only end its holdback.
-            return Ok(Cohort { boats: None, lots: Lots::default() });
-        };
-        taken.add(boats);
-    }
-    taken.extend(order.pinned.iter().map(|boat| boat.0));
+    let mut taken: BitSet = order.pinned.iter().map(|boat| boat.0).collect();
+    stages.iter().filter_map(|stage| stage.boats).for_each(|boats| taken.add(boats));
     let mut urn = Urn { tour, taken, rng };
-    if order.size >= order.fleet {
-        let lots = match order.style {
-            Style::Rollout { hold_back } => {
-                // A pin that an earlier stage has was awaited there, unless the operator did without it.
-                let is_new =
-                    |boat: &BoatId| stages.iter().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
-                let mut lots = urn.last_stage(order.fleet, hold_back);
-                lots.draws.extend(urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new))));
-                lots
-            }
-            Style::ByHand | Style::Again(_) => Lots::default(),
+    // Once a stage for everyone has been signed, another can only end its holdback.
+    let is_for_everyone = stages.iter().any(|stage| stage.boats.is_none());
+    if is_for_everyone || order.size >= order.fleet {
+        let mut lots = match order.style {
+            Style::Rollout { hold_back } if !is_for_everyone => urn.last_stage(order.fleet, hold_back),
+            _ => Lots::default(),
         };
+        // A pin that an earlier stage has was awaited there, unless the operator did without it.
+        let is_new = |boat: &BoatId| stages.iter().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
+        lots.draws.extend(urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new))));
         return Ok(Cohort { boats: None, lots });
     }
     let count = order.size.saturating_sub(urn.staged());

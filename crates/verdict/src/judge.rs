@@ -3,11 +3,11 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Fault, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
-        MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SOONEST_ASK_S,
+        MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SMALL_STAGE, SOONEST_ASK_S,
     },
     fresh_lot::Support,
     healthy::{Checkup, is_nearly_all},
@@ -16,7 +16,7 @@ use crate::{
     plain::Falls,
     rebase::rebased,
     shortfall::shortfalls,
-    standing::Standings,
+    standing::{Staged, Standings},
 };
 
 /// What shore should do about a release now.
@@ -127,7 +127,7 @@ impl<'a> Judge<'a, '_> {
     fn verdict(&self, cleared: Result<(), Reason>, charge: &Charge) -> Verdict {
         let is_overdue = self.overdue_s() > 0;
         match (charge.doubt.clone(), cleared) {
-            (None, Ok(())) => Verdict::Promote,
+            (None, Ok(())) => self.replacement().unwrap_or(Verdict::Promote),
             (None, Err(reason)) => {
                 let may_help = match reason {
                     Reason::Unmeasured(_) | Reason::Pinned => false,
@@ -157,6 +157,32 @@ impl<'a> Judge<'a, '_> {
                 }
             }
         }
+    }
+
+    /// What a small stage that is otherwise healthy does about a canary that has gone silent: it draws another, and gives
+    /// that its soak. If it cannot draw, it passes without.
+    fn replacement(&self) -> Option<Verdict> {
+        let planned =
+            self.size(self.scene.planned).filter(|&it| it < SMALL_STAGE && !self.scene.case.has_passed)?;
+        let is_silent =
+            |it: &&Staged| it.fall.is_some_and(|fall| fall.subject.fault() == Some(Fault::Silence));
+        let (silent, living): (Vec<_>, Vec<_>) = self.standings.staged.iter().partition(is_silent);
+        if silent.is_empty() {
+            return None;
+        }
+        if living.len() < planned {
+            let Widening { size, among } = self.widening(BitSet::default())?;
+            let size = size.min(self.size(self.scene.stages.len() - 1)? + planned - living.len());
+            return Some(Verdict::TossAgain(Widening { size, among }));
+        }
+        let soaked = living.iter().filter(|it| it.has_soaked).count();
+        (soaked < planned && self.overdue_s() == 0).then_some(Verdict::Wait(Reason::Soaking))
+    }
+
+    /// How many enrolled boats the stage with this index has, unless it is for everyone.
+    fn size(&self, stage: usize) -> Option<usize> {
+        let boats = self.scene.stages[stage].boats?;
+        Some(self.scene.case.boats.iter().filter(|it| boats.contains(it.id.0)).count())
     }
 
     /// The plain rule's word on a doubt that the lots still have after an extra draw, while hardly any other boat is down.
@@ -282,11 +308,7 @@ impl<'a> Judge<'a, '_> {
 
     /// A few more boats, unless the stage has grown enough, or shore hears too little for them to be of use.
     fn widening(&self, among: BitSet) -> Option<Widening> {
-        let enrolled =
-            |boats: &BitSet| self.scene.case.boats.iter().filter(|it| boats.contains(it.id.0)).count();
-        let size = |index: usize| self.scene.stages[index].boats.map(enrolled);
-        let planned = size(self.scene.planned)?;
-        let staged = size(self.scene.stages.len() - 1)?;
+        let (planned, staged) = (self.size(self.scene.planned)?, self.size(self.scene.stages.len() - 1)?);
         // A stage with several fallen boats will not pass, so only its own growth can give the tosses that a recall takes.
         let grows_from = if self.checkup.down() >= FEWEST_ACCUSING { staged } else { planned };
         let at_once = grows_from.clamp(FEWEST_ACCUSING, MOST_ADDED);

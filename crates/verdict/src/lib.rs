@@ -31,6 +31,7 @@ mod standing;
 mod step_back;
 
 pub use case::{Boat, Case, Runs};
+pub use constants::MOST_TOSSES;
 pub use draw::{
     Candidate, Cohort, Order, Style, TooFewBoats, Widening, cohort_size, default_hold_back, draw,
 };

@@ -159,6 +159,11 @@ impl Measurements {
         self.before(Tag::of_metric(metric), Tag::of_stage(signed_at))
     }
 
+    /// Whether the boat follows the stage that was signed then.
+    pub fn follows(&self, signed_at: Clock) -> bool {
+        self.since(Tag::of_stage(signed_at)).is_some()
+    }
+
     /// Whether the boat has any recent value of the metric on the version that it runs.
     pub(crate) fn measures(&self, metric: &str) -> bool {
         self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()

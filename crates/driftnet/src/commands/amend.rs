@@ -14,7 +14,7 @@ use driftnet_node::{Ledger, Withdrawal};
 use driftnet_release::{BoatId, Change, Public, Role, Roster, SigningKey, Subject, TrackName, Version, role};
 use serde_json::json;
 
-use super::{Format, carry, certify, fleet::Fleet, list, shores::ShoreNames};
+use super::{Format, carry, certify, fleet::Fleet, introduced::PublishedFiles, list, shores::ShoreNames};
 use crate::{
     identity::{self, Nameplate, random_seed},
     keys::{Key, NewKeys, UsedKeys},
@@ -154,7 +154,10 @@ impl Rotate {
     }
 
     fn ensure_nothing_forgotten(&self, ledger: &Ledger) -> Result<()> {
-        let forgotten = ledger.may_have_forgotten(&self.withdrawn_from(ledger.track()));
+        let list = PublishedFiles::open(Some(&self.fleet.join("release.key")), None)?;
+        let mut withdrawn = self.withdrawn_from(ledger.track());
+        withdrawn.extend(list.withdrawn(ledger).unseen_numbers().map(|it| Withdrawal::Versions(it..=it)));
+        let forgotten = ledger.may_have_forgotten(&withdrawn);
         ensure!(
             forgotten.is_empty() || self.withdraw_forgotten,
             "the records have no version {}{}. A boat forgets releases that old, and the rotation would withdraw them, so that \
@@ -185,9 +188,8 @@ impl Rotate {
             self.track.is_none() && [KeyRole::Root, KeyRole::Release].iter().all(|it| self.keys.contains(it));
         let others = trust.tracks().into_iter().filter(|&track| Some(track) != self.track);
         let keys = others.filter_map(|track| Some((track, trust.release_key(track)?)));
-        keys.filter(|(_, key)| *key != trust.keys().release).partition(|(_, key)| {
-            replaces_all && !identity::find_key(&fleet.folder, key).is_ok_and(|it| it.is_outside())
-        })
+        keys.filter(|(_, key)| *key != trust.keys().release)
+            .partition(|(_, key)| replaces_all && !identity::is_outside(&fleet.folder, key))
     }
 
     /// Returns the role and file of the new key, if one was asked for.

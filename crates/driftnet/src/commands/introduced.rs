@@ -105,8 +105,12 @@ impl<'a> PublishedFiles<'a> {
         self.note(introduced.0.iter().map(|(_, hash)| format!("{} {hash}", manifest.model.index)).collect());
     }
 
+    /// Both copies also get the releases whose numbers were skipped, since `rotate` reads only the one beside the key.
     pub fn note_release(&self, ledger: &Ledger, manifest: &Manifest) {
-        self.note([Listed::of(manifest).line(ledger)].into());
+        let skipped = BTreeSet::from_iter(self.withdrawn(ledger).unseen_numbers());
+        let skipped = Listed::among(&self.lines, ledger)
+            .filter(|it| matches!(it, Listed::Published(_, version, _) if skipped.contains(version)));
+        self.note(skipped.chain([Listed::of(manifest)]).map(|it| it.line(ledger)).collect());
     }
 
     fn note(&self, lines: Lines) {
@@ -123,6 +127,10 @@ pub struct Withdrawn<'a> {
 }
 
 impl Withdrawn<'_> {
+    pub fn unseen_numbers(&self) -> impl Iterator<Item = Version> {
+        self.unseen.iter().map(|&(version, _)| version)
+    }
+
     /// The number that was `asked` for, unless it is withdrawn, or else the next that has never been used.
     pub fn number(&self, asked: Option<u32>) -> Result<Version, LedgerError> {
         let has = |version: &Version| {

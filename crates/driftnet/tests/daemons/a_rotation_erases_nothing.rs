@@ -203,6 +203,23 @@ fn no_tracks_key_outlives_a_stolen_fleet_folder() {
 }
 
 #[test]
+fn a_tracks_outside_key_stays_though_its_file_has_moved() {
+    let harbour = shore_alone();
+    let outside =
+        format!("--release-public kms.pub --release-signer {}", harbour.make_signing_command("kms"));
+    let made = json(&harbour.ok(&format!("new-track sonar --fleet fleet --model model1 --json {outside}")));
+    harbour.at_shore("import fleet/sonar.track");
+    std::fs::rename(harbour.path(made["key"].as_str().unwrap()), harbour.path("sonar.key")).unwrap();
+    std::fs::rename(harbour.path(&add_sorter(&harbour)), harbour.path("sorter.key")).unwrap();
+    harbour.at_shore("export records --records-only");
+    let replaced = &json(&harbour.ok(&format!("{ROTATE} root release")))["track_keys"];
+    assert!(replaced["sonar"].is_null() && replaced["sorter"].is_string(), "{replaced}");
+    harbour.at_shore("import fleet/amendments");
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --track sonar --key sonar.key");
+}
+
+#[test]
 fn no_certificate_outlives_a_stolen_shore() {
     let harbour = Harbour::new(&["auk"]);
     harbour.ok("certify shore --host 127.0.0.1 --fleet fleet --out before");
@@ -354,6 +371,22 @@ fn a_number_that_was_skipped_as_withdrawn_is_not_taken_for_a_forgotten_one() {
     harbour.at_shore("export records --records-only");
     harbour.ok(&format!("{ROTATE} root --withdraw 2"));
     harbour.at_shore("import fleet/amendments --withdraw");
+    (3..=20).for_each(|version| harbour.publish(version));
+    harbour.at_shore("export later --records-only");
+    harbour.ok("rotate root --fleet fleet --records later");
+}
+
+/// Another computer publishes version 2, so at first only shore's list has it.
+#[test]
+fn nor_is_one_that_was_published_after_the_rotations_export() {
+    let harbour = shore_with_a_short_history();
+    harbour.at_shore("export records --records-only");
+    std::fs::create_dir(harbour.path("elsewhere")).unwrap();
+    harbour.copy("fleet/release.key", "elsewhere/release.key");
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --key elsewhere/release.key");
+    harbour.ok(&format!("{ROTATE} root"));
+    harbour.at_shore("import fleet/amendments --withdraw --withdraw-unnamed");
     (3..=20).for_each(|version| harbour.publish(version));
     harbour.at_shore("export later --records-only");
     harbour.ok("rotate root --fleet fleet --records later");

@@ -40,14 +40,19 @@ fn a_restored_shore_fetches_a_later_release_from_it() {
     });
 }
 
-/// An open bug: journal/bugs/16.28.
+/// `rollback` warns unless this count rises within seconds.
 #[test]
-#[should_panic(expected = "the gateway has it")]
-fn a_rollback_that_only_a_gateway_took_is_not_called_unheard() {
+fn a_gateway_counts_as_having_a_rollback_once_it_has_said_so() {
     let harbour = shore_and_gateway();
+    let in_step = |harbour: &Harbour| harbour.status("shore")["neighbours_in_step"] == 1;
     harbour.publish(2);
-    harbour.wait_for("auk", "heard_release", 2);
+    harbour.wait_until("the gateway says that it has the release", || in_step(&harbour));
+    harbour.signal("auk", Signal::STOP);
     let warnings = harbour.warnings("rollback 2 --config shore/driftnet.toml");
+    assert!(warnings.contains("no other station") && !in_step(&harbour), "{warnings}");
+    harbour.signal("auk", Signal::CONT);
+    harbour.wait_until("the gateway's word ends the warning", || {
+        !harbour.warnings("rollback 2 --config shore/driftnet.toml").contains("no other station")
+    });
     harbour.wait_for("auk", "heard_rollback", 2);
-    assert!(!warnings.contains("no other station"), "the gateway has it");
 }

@@ -291,7 +291,45 @@ fn the_last_stage_awaits_a_boat_that_was_pinned_just_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "complete without its pinned boat")]
-fn a_rollout_with_no_stage_left_awaits_a_newly_pinned_boat() {
-    assert!(pinning_late(&[25.0]).is_none_or(|sea| !sea.is_complete()), "complete without its pinned boat");
+fn a_pin_is_refused_if_no_stage_is_left_to_await_it_unless_the_order_is_a_repeat() {
+    assert!(pinning_late(&[25.0]).is_none(), "the pin was confirmed");
+    let pinning = |boat| Plan { picks: Picks { pin: names(&[boat]), ..Picks::default() }, ..plan(&[25.0]) };
+    let mut sea = Sea::complete(pinning(1));
+    sea.order(Order::Begin(NEW, pinning(1)));
+    let drawn = sea.canaries()[1];
+    let refusal = sea.shore.order(Order::Begin(NEW, pinning(drawn))).unwrap().unwrap_err();
+    assert!(refusal.contains("no stage left"), "{refusal}");
+}
+
+#[test]
+fn a_stage_for_everyone_by_hand_awaits_its_pinned_boat() {
+    for is_second in [false, true] {
+        let mut sea = Sea::calm();
+        sea.on_hold = set(&[1]);
+        if is_second {
+            sea.order(staging(100.0, &[], &[]));
+        }
+        sea.order(staging(100.0, &[1], &[]));
+        sea.sail(15 * MINUTE, well);
+        check!(sea, sea.finding().verdict != Verdict::Healthy, is_second);
+        sea.on_hold.clear();
+        let is_healthy = |sea: &Sea| sea.finding().verdict == Verdict::Healthy;
+        check!(sea, sea.sail_until(15 * MINUTE, well, is_healthy).is_some());
+    }
+}
+
+#[test]
+fn a_rollout_that_is_begun_again_does_not_complete_while_its_version_alerts() {
+    let is_over = |sea: &Sea| sea.shore.view().rollout.is_none();
+    for stages in [&[25.0][..], NINE_CANARIES] {
+        let mut sea = Sea::complete(plan(stages));
+        sea.sail(20 * MINUTE, well);
+        sea = sea.begin(plan(stages));
+        check!(sea, sea.sail_until(10, well, is_over).is_some());
+        let fallen = sea.running(NEW)[10..14].to_vec();
+        check!(sea, sea.sail_until(20 * MINUTE, down(&fallen), Sea::alerts).is_some());
+        sea = sea.begin(plan(stages));
+        check!(sea, sea.sail_until(5 * MINUTE, down(&fallen), is_over).is_none() && sea.alerts(), stages);
+        check!(sea, sea.sail_until(20 * MINUTE, well, is_over).is_some() && !sea.is_recalled());
+    }
 }

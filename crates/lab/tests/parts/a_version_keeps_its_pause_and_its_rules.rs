@@ -97,7 +97,8 @@ fn any_names(dice: &mut Dice, wanted: &mut Plan, unstaged: &[u16], is_rollout: b
         let name = format!("metric{}", dice.random_range(0..2));
         let metric =
             Metric { name: name.clone(), better: Better::Lower, drop: dice.random_range(1_u32..9).into() };
-        let metric = dice.random_bool(0.5).then_some(metric);
+        let is_watched = wanted.watch.metrics.iter().any(|it| it.name == name);
+        let metric = (dice.random_bool(0.5) || !is_watched).then_some(metric);
         wanted.watch.metrics.retain(|it| it.name != name);
         wanted.watch.metrics.extend(metric.clone());
         named.metrics.push((name, metric));
@@ -267,4 +268,50 @@ fn a_rollout_that_names_nothing_new_replaces_no_plan() {
     assert_eq!(sea.shore.view().history.replaced.get(&NEW), None);
     let sea = sea.begin(naming(Named { soak_s: Some(77), ..Named::default() }));
     assert_eq!(sea.shore.view().history.replaced.get(&NEW), Some(&1));
+}
+
+#[test]
+fn only_a_metric_that_the_version_has_watched_can_be_switched_off() {
+    let rule =
+        |name: &str, metric| naming(Named { metrics: vec![(name.into(), metric)], ..Named::default() });
+    let lag = Metric { name: "lag".into(), better: Better::Lower, drop: 5.0 };
+    let mut sea = Sea::rolling_out(rule("lag", Some(lag)));
+    for order in [Order::Begin(NEW, rule("lga", None)), Order::Stage(rule("lga", None).staging(NEW, 10.0))] {
+        let refusal = sea.shore.order(order).unwrap().expect_err("the slip was confirmed");
+        assert!(refusal.contains("\"lga\"") && refusal.contains("score, lag"), "{refusal}");
+    }
+    for _ in 0..2 {
+        sea.order(Order::Stage(rule("lag", None).staging(NEW, 10.0)));
+        assert_eq!(sea.trial().watch.metrics, []);
+    }
+}
+
+/// Another shore signs the stage, so this one's log has no order for it, as after a restore or an upgrade.
+#[test]
+fn the_labels_and_exclusions_of_a_stage_outlast_the_rotation_that_voids_it_and_its_rules_do_not() {
+    use driftnet_release::*;
+    let label: Label = "gpu".parse().unwrap();
+    let subject = Subject::Label { label: label.clone(), boats: (1..=10).collect() };
+    let declared = subject.sign(&FLEET.root, &FLEET.trust).unwrap();
+    let [mut other, mut shore] = [(); 2].map(|()| ShoreAlone::new());
+    for shore in [&mut other, &mut shore] {
+        shore.submit(&declared);
+        shore.meet_a_boat();
+    }
+    let labels = Selection { only: [label].into(), never: [].into() };
+    let picks = Picks { labels, exclude: names(&[1, 2, 3, 4, 5]), pin: Vec::new() };
+    let plan = Plan { picks, watch: Watch { soak_s: 1, ..Watch::default() }, ..Plan::default() };
+    assert_eq!(other.order(Order::Stage(plan.staging(NEW, 20.0))), Some(Ok(())));
+    let stage = other.node.ledger().records().find(|it| matches!(it.content, Content::Stage(_)));
+    shore.submit(stage.unwrap());
+    let keys = Keys { release: Secret::from_seed([9; 32]).public(), ..FLEET.trust.keys() };
+    let rotation =
+        Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [declared.id].into() };
+    shore.submit(&Change::Rotate(rotation).sign(&FLEET.root, shore.node.ledger().trust()).unwrap());
+    shore.restart();
+    shore.meet_a_boat();
+    assert_eq!(shore.percent(), 0.0);
+    assert_eq!(shore.order(Order::Stage(naming(Named::default()).staging(NEW, 50.0))), Some(Ok(())));
+    assert_eq!(shore.cohorts.last().unwrap().1, (6..=10).map(BoatId).collect());
+    assert_eq!(shore.view().trial.unwrap().watch, Watch::default());
 }

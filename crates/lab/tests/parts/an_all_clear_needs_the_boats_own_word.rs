@@ -1,7 +1,9 @@
 //! Which reports clear a boat of a rolled-back version, and which do not.
 
-use driftnet_release::{BoatId, Report, Version};
-use driftnet_shore::Order;
+use std::time::Duration;
+
+use driftnet_release::*;
+use driftnet_shore::{Order, Plan};
 
 use crate::shore_alone::*;
 
@@ -78,6 +80,58 @@ fn a_newer_release_does_not_hide_that_a_boat_is_bound_for_the_version() {
         });
         assert_eq!(unreverted(&shore), listed);
     }
+}
+
+/// Boat 1 runs the withdrawn release, and boat 2 is about to. Both hear shore's lists before they hear the rotation.
+#[test]
+fn a_boat_that_names_a_reused_number_must_show_that_it_means_the_new_release() {
+    let mut shore = staged_for_all();
+    let unaware = [1, 2].map(|boat| shore.report(boat));
+    let keys = Keys { release: Secret::from_seed([9; 32]).public(), ..FLEET.trust.keys() };
+    let rotation = Rotation { keys, releases: [].into(), stages: [].into() };
+    shore.submit(&Change::Rotate(rotation).sign(&FLEET.root, &FLEET.trust).unwrap());
+    shore.wait(5);
+    let (release_key, trust) = (Secret::from_seed([9; 32]), shore.node.ledger().trust().clone());
+    let later = fleet::Fleet { release_key, trust, ..FLEET.clone() };
+    let fix = later.publish(&FLEET.factory, fleet::one_file(&fleet::noise(7, 2000)));
+    assert_eq!(shore.publish(&fix), Some(Ok(())));
+    assert_eq!(shore.order(Order::Stage(Plan::default().staging(NEW, 100.0))), Some(Ok(())));
+    shore.wait(60);
+    shore.hear([1], |report| (report.state, report.health) = (unaware[0].state, unaware[0].health.clone()));
+    shore.hear([2], |report| {
+        report.health = unaware[1].health.clone();
+        (report.state.running, report.state.waiting) = (Some(Version::FACTORY), Some(Waiting::Installing));
+    });
+    shore.hear([3], |report| report.state.running = Some(NEW));
+    assert_eq!(unreverted(&shore), [1, 2]);
+    shore.hear([1, 2], |report| report.state.running = Some(NEW));
+    assert_eq!(unreverted(&shore), [0; 0]);
+}
+
+#[test]
+fn a_score_that_no_stage_needs_is_not_shown_as_missing() {
+    let is_shown = |metrics: &[&str], line: &str| {
+        let mut shore = ShoreAlone::new();
+        shore.meet_a_boat();
+        let mut staging = Plan::default().staging(NEW, 100.0);
+        let named = |name: &&str| verdict::Metric { name: name.to_string(), ..verdict::Metric::score(0.1) };
+        staging.watch.metrics = metrics.iter().map(named).collect();
+        assert_eq!(shore.order(Order::Stage(staging)), Some(Ok(())));
+        let failure =
+            HookFailure { hook: Hook::Health, version: NEW, exit_status: Some(0), line: Line::new(line) };
+        let (now, every) = (shore.time(), Duration::from_secs(10));
+        let mut logbook = verdict::Logbook::new(now, BoatId(1), Some(every), Default::default());
+        follow(&mut logbook, now, shore.node.ledger());
+        logbook.note_load(now, NEW.0.into());
+        (1..=30).for_each(|turn| logbook.note_sample(now + turn * every, &[("recall", 0.9)]));
+        let health = health_of(&logbook, now + 30 * every);
+        shore.hear([1], |it| (it.health, it.diagnosis.failure) = (health.clone(), Some(failure.clone())));
+        shore.view().boats[0].report.as_ref().unwrap().diagnosis.failure.is_some()
+    };
+    let no_score = r#"no score in "recall=0.9""#;
+    assert!(is_shown(&[], no_score) && is_shown(&["recall", "lag"], no_score));
+    assert!(is_shown(&["recall"], "it printed nothing"));
+    assert!(!is_shown(&["recall"], no_score));
 }
 
 /// The boat writes a report every 200 seconds, and each takes so long to come. Returns the age that shore gives the last.

@@ -167,9 +167,7 @@ fn two_liars_in_a_stage_of_four_recall_nothing_though_a_third_boat_keeps_restart
     assert!(!when_two_of_four_fall(true), "a good release was recalled");
 }
 
-/// An open bug: see journal/362-the-old-demands.md. Shore does not draw another boat in place of a dead canary.
 #[test]
-#[should_panic(expected = "a small stage passed with a boat missing")]
 fn a_stage_of_five_passes_only_once_five_boats_have_run_the_release() {
     let ran_it = |dead: usize| {
         let mut sea = Sea::rolling_out(plan(&[2.5, 25.0, 100.0]));
@@ -180,7 +178,7 @@ fn a_stage_of_five_passes_only_once_five_boats_have_run_the_release() {
         })
     };
     let ran = [1, 2].map(ran_it);
-    assert!(ran.iter().flatten().all(|&boats| boats >= 4), "the bug has grown: {ran:?}");
+    assert!(ran[0].is_some(), "one dead canary held the rollout up");
     assert!(
         ran.iter().flatten().all(|&boats| boats >= 5),
         "a small stage passed with a boat missing: {ran:?}"

@@ -126,12 +126,26 @@ impl Ledger {
             known.filter(|it| (closed..=self.window.start()).contains(it)).chain([closed]).collect();
         let gaps = known.iter().zip(known.iter().skip(1)).map(|(a, b)| Version(a.0 + 1)..=Version(b.0 - 1));
         let is_withdrawn = |gap: &RangeInclusive<Version>| {
-            let has = |all: &RangeInclusive<Version>| all.contains(gap.start()) && all.contains(gap.end());
-            withdrawn.iter().any(|it| matches!(it, Withdrawal::Versions(versions) if has(versions)))
-                || (gap.start().0..=gap.end().0)
-                    .all(|it| self.trust().has_withdrawn(self.track(), Version(it)))
+            let mut next = *gap.start();
+            // A thief's range can be billions of numbers long, so each is passed in one step.
+            while let Some(last) = self.withdrawn_up_to(next, withdrawn) {
+                if last >= *gap.end() {
+                    return true;
+                }
+                next = Version(last.0 + 1);
+            }
+            false
         };
         gaps.filter(|gap| !gap.is_empty() && !is_withdrawn(gap)).collect()
+    }
+
+    /// The end of a run of withdrawn numbers that has this one.
+    fn withdrawn_up_to(&self, version: Version, withdrawn: &[Withdrawal]) -> Option<Version> {
+        let named = withdrawn.iter().find_map(|it| match it {
+            Withdrawal::Versions(versions) if versions.contains(&version) => Some(*versions.end()),
+            _ => None,
+        });
+        named.or_else(|| self.trust().has_withdrawn(self.track(), version).then_some(version))
     }
 
     fn staged_and_their_bases(&self) -> BTreeSet<ReleaseId> {

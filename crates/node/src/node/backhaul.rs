@@ -11,7 +11,7 @@ use super::Node;
 use crate::{
     ledger::LedgerError,
     output::{Notice, Ticket},
-    wire::RouteAdvert,
+    wire::{Digest, RouteAdvert},
 };
 
 /// A gateway's link is slow or dear. In a search it counts as this many further hops, so that boats prefer a way by radio.
@@ -36,6 +36,11 @@ impl Node {
     /// Whether shore has a gateway with which it has compared records. That is as good as a neighbour on the air.
     pub fn set_gateway(&mut self, has_gateway: bool) {
         self.has_gateway = has_gateway;
+    }
+
+    /// What each peer last said of its records.
+    pub fn set_peer_digests(&mut self, digests: Vec<Digest>) {
+        self.peer_digests = digests;
     }
 
     /// Signs a peer's challenge with this station's own key.

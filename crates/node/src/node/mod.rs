@@ -78,6 +78,7 @@ pub struct Node {
     /// The daemon has been told to end.
     is_ending: bool,
     has_gateway: bool,
+    peer_digests: Vec<wire::Digest>,
     submissions: Submissions,
     leftovers: leftovers::Leftovers,
     router: Router,
@@ -126,6 +127,7 @@ impl Node {
             retention: settings.retention,
             is_ending: false,
             has_gateway: false,
+            peer_digests: Vec::new(),
             submissions: Submissions::default(),
             router: Router::new(&mut link),
             log_sender: LogSender::default(),

@@ -39,7 +39,7 @@ pub struct Status {
     /// How many of those are boats.
     #[serde(default)]
     pub boats_in_range: u32,
-    /// How many neighbours have said that they hold the same records as this station.
+    /// How many neighbours, and peers on the backhaul, have said that they hold the same records as this station.
     pub neighbours_in_step: u32,
     /// `None` without a recent fix.
     pub position: Option<Coordinates>,
@@ -93,6 +93,10 @@ impl Node {
         self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
     }
 
+    fn peers_in_step(&self) -> usize {
+        self.peer_digests.iter().filter(|&&it| it == self.ledgers.digest()).count()
+    }
+
     /// The track must be among [`Node::ledgers`].
     pub fn status_of(&self, name: TrackName) -> Status {
         let (track, trust) = (self.track(name), self.ledgers.trust());
@@ -114,7 +118,7 @@ impl Node {
             second_place_error: self.second.error.clone(),
             neighbours: self.link.neighbours.count() as u32,
             boats_in_range: self.link.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
-            neighbours_in_step: self.neighbours_in_step() as u32,
+            neighbours_in_step: (self.neighbours_in_step() + self.peers_in_step()) as u32,
             position: self.link.position().map(|position| position.coordinates()),
             records: self.ledgers.records().count(),
             amendments: trust.changes().count(),

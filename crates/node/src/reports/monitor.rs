@@ -173,7 +173,9 @@ impl Monitor {
 
     fn listen_for_mates(&mut self, link: &Link) {
         for &mate in self.logbook.group_mates() {
-            if let Some(neighbour) = link.neighbours.get(mate) {
+            // It takes a while to become a mate that can be missed, and then any frame shows that it is still there.
+            let is_known = self.mates_heard.contains(mate);
+            if let Some(neighbour) = link.neighbours.get(mate).filter(|it| is_known || it.has_stayed()) {
                 self.mates_heard.insert(mate, neighbour.heard_at);
             }
         }

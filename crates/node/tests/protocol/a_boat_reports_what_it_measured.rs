@@ -339,3 +339,21 @@ fn a_boat_that_keeps_restarting_before_it_can_measure_still_takes_the_release() 
     }
     assert!(boat.on_second > 0);
 }
+
+/// A stray or replayed frame can come from a boat that was never in range.
+#[test]
+fn a_boat_misses_only_a_mate_that_it_has_heard_for_a_while() {
+    let misses_it = |hellos: u32| {
+        let (mut boat, mate) = (Boat::new([0.9, 0.9]), BoatId(777));
+        for _ in 0..hellos {
+            let hello = Message::Hello(boat.bench.node.ledger().digest());
+            boat.bench.receive(mate, Body::Messages(vec![hello]));
+            boat.pass(5);
+        }
+        boat.stage(|stage| (stage.percent, stage.boats) = (1.0, Some([mate.0].into_iter().collect())));
+        boat.pass(900);
+        let measurements = &boat.reports.last().unwrap().1.health.measurements;
+        format!("{measurements:?}").contains(&format!("lost: [{mate:?}]"))
+    };
+    assert_eq!([1, 2, 4].map(misses_it), [false, false, true]);
+}

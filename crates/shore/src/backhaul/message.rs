@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_node::wire::{RecordTag, RouteAdvert};
+use driftnet_node::wire::{Digest, RecordTag, RouteAdvert};
 use driftnet_release::{BitSet, Part, ReleaseId};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,8 @@ pub(crate) enum Body {
     /// Asks a shore to show that it is not revoked, by signing this number.
     Challenge(u64),
     Testimony(Bytes),
+    /// Stands for the sender's records, as in a hello on the air. It is sent whenever they change.
+    Digest(Digest),
 }
 
 impl Body {

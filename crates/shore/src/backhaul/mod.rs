@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_node::{Node, Notice};
+use driftnet_node::{Node, Notice, wire::Digest};
 use driftnet_release::{BoatId, Part};
 
 pub use self::message::{Message, Priority};
@@ -62,6 +62,9 @@ pub(crate) struct Backhaul {
 struct Peer {
     standing: Option<Standing>,
     records: Records,
+    /// The last digest that the peer has sent, and the last that it has been sent.
+    digest: Option<Digest>,
+    digest_sent: Option<Digest>,
     /// Only a gateway asks for one.
     proof: Option<Proof>,
     takes_reports: bool,
@@ -139,6 +142,7 @@ impl Backhaul {
                 self.chunks.note_busy(now, from);
                 peer.records.handle_record(now, node, bytes);
             }
+            Body::Digest(digest) => peer.digest = Some(digest),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
                 peer.proof.iter_mut().for_each(|it| it.handle_list(node.ledgers().trust(), &bytes));
@@ -200,6 +204,7 @@ impl Backhaul {
         for (&id, peer) in &mut self.peers {
             peer.review(now, node, &mut self.out, id);
         }
+        node.set_peer_digests(self.peers.values().filter_map(|peer| peer.digest).collect());
         if node.id().is_shore() {
             node.set_gateway(self.peers.iter().any(|(id, peer)| !id.is_shore() && peer.records.is_in_step));
         } else {
@@ -221,6 +226,10 @@ impl Peer {
 
     fn review(&mut self, now: Time, node: &Node, out: &mut Outbox, id: BoatId) {
         self.records.review(node, out, id);
+        let digest = node.ledgers().digest();
+        if self.digest_sent.replace(digest) != Some(digest) {
+            out.send(id, Body::Digest(digest));
+        }
         self.takes_reports = id.is_shore() && self.is_proven(node);
         if let Some(list) = node.signed_list().filter(|&it| *it != self.missing_list && self.is_proven(node))
         {

@@ -10,7 +10,7 @@ use super::{Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
-    orders::{Named, Plan, Role, Rollout, TokenHash},
+    orders::{Named, Picks, Plan, Role, Rollout, TokenHash},
     view::HeldBack,
 };
 
@@ -72,6 +72,9 @@ pub struct Basis {
     /// With a stage or a declaration: who ran each track that is only for some labels.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) runners: Vec<Runners>,
+    /// With a rotation: the labels and the exclusions of the versions that lose all their stages.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) voided: Vec<(TrackName, Version, Picks)>,
     /// With a heading: the state before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) snapshot: Option<Box<State>>,

@@ -117,12 +117,16 @@ impl Named {
     }
 
     fn all(watch: &Watch, picks: &Picks, course: Course) -> Self {
-        let labels = Some(picks.labels.clone()).filter(|it| !it.is_everyone());
-        Self { watch: Some(watch.clone()), boats: picks.by_name(), labels, course, ..Self::default() }
+        Self { watch: Some(watch.clone()), course, ..picks.named() }
     }
 }
 
 impl Picks {
+    pub(crate) fn named(&self) -> Named {
+        let labels = Some(self.labels.clone()).filter(|it| !it.is_everyone());
+        Named { boats: self.by_name(), labels, ..Named::default() }
+    }
+
     fn by_name(&self) -> BTreeMap<String, Pick> {
         let pinned = self.pin.iter().map(|name| (name.clone(), Pick::Pinned));
         pinned.chain(self.exclude.iter().map(|name| (name.clone(), Pick::Excluded))).collect()

@@ -54,7 +54,7 @@ pub struct Watch {
     pub step_back: bool,
 }
 
-/// The operator's wishes about who is staged. The names bear only on stages below 100%, and the labels on all.
+/// The operator's wishes about who is staged. The exclusions bear only on stages below 100%.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Picks {
     pub pin: Vec<String>,
@@ -241,7 +241,12 @@ impl Plan {
         Wishes::check_exclusions(&self.picks, roster, ledger.stages(release))?;
         let wishes = Wishes::of(&self.picks, roster, ledger.stages(release))?;
         self.stages.iter().try_for_each(|&percent| check_percent(percent))?;
-        let mut to_come = self.stages.iter().filter(|&&percent| percent > ledger.staged_percent(release));
+        let mut to_come = self.stages.iter().filter(|&&it| it > ledger.staged_percent(release)).peekable();
+        if to_come.peek().is_none()
+            && let Some(boat) = wishes.unsigned_pin(ledger.stages(release)).and_then(|it| roster.get(it))
+        {
+            return Err(Refusal::LatePin { version, name: boat.name.clone() });
+        }
         to_come.try_for_each(|&percent| wishes.check_room(roster, percent))
     }
 }

@@ -39,6 +39,8 @@ pub enum Refusal {
     ClearedAway(Version),
     #[error("{0}")]
     BadMetrics(&'static str),
+    #[error("version {version} has no metric {name:?} to switch off; it is judged by: {watched}")]
+    NotWatched { version: Version, name: String, watched: String },
     #[error("a rollout can hold back at most {most}% of the fleet")]
     BadHoldBack { most: f64 },
     #[error("stages must rise, as in 3,25,100")]
@@ -66,6 +68,11 @@ pub enum Refusal {
     TooManyInstructions(usize),
     #[error("name the boats that are to try again")]
     NobodyToRetry,
+    #[error(
+        "the rollout of version {version} has no stage left that could wait for {name}; add a wider one, or pin the boat \
+         with `driftnet stage`, or give {name}:off to --pin"
+    )]
+    LatePin { version: Version, name: String },
     #[error("{0} cannot be both pinned and excluded")]
     PinnedAndExcluded(String),
     #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]

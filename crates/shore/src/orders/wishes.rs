@@ -2,7 +2,10 @@
 //!
 //! Every count is of the boats that are enrolled now. The share that an earlier stage was signed with was of another fleet.
 
-use driftnet_release::{BitSet, BoatId, Roster, Stage, verdict::cohort_size};
+use driftnet_release::{
+    BitSet, BoatId, Roster, Stage,
+    verdict::{MOST_TOSSES, cohort_size},
+};
 
 use super::{Picks, Refusal};
 
@@ -34,6 +37,15 @@ impl Wishes {
             }
         }
         Ok(())
+    }
+
+    /// A pinned boat that none of the stages has as pinned, though they had room to say so.
+    pub fn unsigned_pin(&self, earlier: &[Stage]) -> Option<BoatId> {
+        let signed: BitSet = earlier.iter().flat_map(|it| it.plan.lots.pinned()).map(|it| it.0).collect();
+        let is_covered = |boat: BoatId| {
+            signed.contains(boat.0) || signed.len() >= MOST_TOSSES && self.staged.contains(boat.0)
+        };
+        self.pinned.iter().copied().find(|&boat| !is_covered(boat))
     }
 
     /// How many boats the earlier stages include.

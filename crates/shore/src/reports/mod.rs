@@ -13,5 +13,5 @@ pub use self::table::Heard;
 pub(crate) use self::{
     answers::{Answers, room_in},
     second_shore::{LEADER, SecondShore},
-    table::{Fate, ReportTable},
+    table::{Fate, LastRan, ReportTable},
 };

@@ -9,7 +9,9 @@ use std::{
 };
 
 use driftnet_base::{Recent, Time, millis};
-use driftnet_release::{BoatId, Epoch, HookFailure, Report, Stamp, State, Verified, Version};
+use driftnet_release::{
+    BoatId, Epoch, HookFailure, Report, Stamp, State, Verified, Version, verdict::Measurements,
+};
 
 use super::boots::{Boots, Span};
 use crate::timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY, SERIAL_LEAD};
@@ -56,6 +58,7 @@ pub(crate) struct LastRan {
     pub state: State,
     pub bound_for: Option<Version>,
     pub written_by: Time,
+    pub measurements: Measurements,
     boot: u16,
     /// When shore signed the latest list that this start of the boat has named, so the report is no older.
     written_after: Option<Time>,
@@ -69,6 +72,7 @@ impl LastRan {
             state: report.state,
             bound_for: report.health.bound_for,
             written_by,
+            measurements: report.health.measurements.clone(),
             boot: report.boot,
             written_after,
             dropped: Recent::default(),
@@ -79,6 +83,10 @@ impl LastRan {
             named.into_iter().filter(|&it| it > report.state.newest).for_each(|it| word.dropped.push(it));
         }
         word
+    }
+
+    pub fn has_dropped(&self, version: Version) -> bool {
+        self.dropped.iter().any(|&it| it == version)
     }
 }
 
@@ -307,7 +315,7 @@ impl ReportTable {
 
     /// Whether the boat had dropped the version when it spoke, or spoke under a list that is later than the rollback.
     pub(crate) fn is_after_rollback(&self, word: &LastRan, version: Version) -> bool {
-        word.dropped.iter().any(|&it| it == version)
+        word.has_dropped(version)
             || self.forbidden_since(version).is_some_and(|since| word.written_after >= Some(since))
     }
 

@@ -9,12 +9,12 @@ use std::{
 };
 
 use driftnet_node::Ledger;
-use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, Version};
+use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, State, Version, Waiting};
 
 use super::Shore;
 use crate::{
     log::{Exposures, Runners},
-    reports::Fate,
+    reports::{Fate, LastRan},
     timers::REVERT_QUESTION_DELAY,
 };
 
@@ -111,11 +111,30 @@ impl Shore {
                     _ => {
                         !word.bound_for.iter().chain([&word.state.newest]).any(|it| forbidden.bars(it))
                             && !is_just_barred
+                            && !self.may_mean_the_withdrawn(boat, word, version)
                             && self.reports.is_after_rollback(word, version)
                     }
                 }
         };
         Reverts { has_left: exposed_to.iter().copied().filter(is_left).collect(), exposed_to }
+    }
+
+    /// Whether the boat runs this number or is about to, and has not shown that it means the release which has it now. A
+    /// boat can follow a stage of that release only once it has the rotation.
+    fn may_mean_the_withdrawn(&self, boat: BoatId, word: &LastRan, version: Version) -> bool {
+        let (ledger, State { running, newest, held_percent, waiting, .. }) =
+            (self.node.ledger_of(self.track), word.state);
+        let Ok(successor) = ledger.live_release(version) else { return false };
+        let mut followed =
+            ledger.stages(successor).iter().filter(|it| word.measurements.follows(it.plan.signed_at));
+        if running == Some(version) {
+            // Until it has reverted, a boat that has just heard of all this still names the number.
+            let may_be_reverting = newest == version && held_percent < 100;
+            return may_be_reverting || !word.has_dropped(version) && !followed.any(|it| it.includes(boat));
+        }
+        let is_bound =
+            word.bound_for == Some(version) || newest == version && waiting != Some(Waiting::NoStage);
+        is_bound && !word.has_dropped(version) && followed.next().is_none()
     }
 
     /// Finds the boats that would not speak again by themselves, though only a later report can clear them.

@@ -123,6 +123,10 @@ impl State {
             let state = if track.is_default() { &mut *self } else { self.tracks.entry(track).or_default() };
             state.exposures.note_runners(runners);
         }
+        for (track, version, picks) in &entry.basis.voided {
+            let state = if track.is_default() { &mut *self } else { self.tracks.entry(*track).or_default() };
+            state.steering.keep_picks(*version, picks, entry.position());
+        }
         if entry.bears_on(TrackName::DEFAULT) {
             self.apply_to_track(entry);
         }

@@ -75,6 +75,13 @@ impl Settings {
         }
     }
 
+    /// Takes these settings wherever no order has named another.
+    pub(super) fn fill_in(&mut self, version: Version, mut named: Named, at: Position) {
+        named.add(&self.of(version, None));
+        let unsigned = self.find(version).map(|it| it.unsigned.clone()).unwrap_or_default();
+        self.put(OfVersion { version, named, unsigned, at });
+    }
+
     /// Takes whatever the other has of a later entry.
     pub(super) fn merge(&mut self, other: &Self) {
         for settings in &other.0 {

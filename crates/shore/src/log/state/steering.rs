@@ -12,7 +12,7 @@ use super::settings::Settings;
 use crate::{
     findings::Alert,
     log::{AuditAction, Author, Ending, Entry, Position},
-    orders::{Named, Rollout},
+    orders::{Named, Picks, Rollout},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -120,6 +120,13 @@ impl Steering {
     /// All that orders have named for the version.
     pub fn named(&self, version: Version) -> Named {
         self.settings.of(version, self.rollout_of(version))
+    }
+
+    /// Takes the picks of a stage that has become void. A rollout under way has its own.
+    pub(super) fn keep_picks(&mut self, version: Version, picks: &Picks, at: Position) {
+        if self.rollout_of(version).is_none() {
+            self.settings.fill_in(version, picks.named(), at);
+        }
     }
 
     pub fn rollout_of(&self, version: Version) -> Option<&Rollout> {

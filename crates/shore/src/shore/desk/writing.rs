@@ -193,6 +193,7 @@ impl Shore {
         }
         entry.basis.introduced = self.files_to_note(&record.content);
         entry.basis.runners = self.runners_to_note(&record.content);
+        entry.basis.voided = self.picks_to_note(&record.content);
         entry
     }
 }

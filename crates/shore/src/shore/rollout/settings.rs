@@ -2,12 +2,18 @@
 //!
 //! Each setting is as the operator last named it. If the log does not say, it is as the newest stage has it, or else the default.
 
-use driftnet_release::{Member, Release, Roster, Stage, Version};
+use std::collections::BTreeSet;
 
+use driftnet_release::{Content, Member, Release, Roster, Stage, TrackName, Version};
+
+use super::audience::stages;
 use crate::{
     orders::{Named, Pick, Picks, Plan, Refusal, Rollout, Watch},
     shore::Shore,
 };
+
+/// A rotation's entry has the picks of this many of a track's newest versions. A thief can stage thousands.
+const MOST_NOTED: usize = 8;
 
 impl Shore {
     pub(crate) fn settings(&self, version: Version) -> Plan {
@@ -23,11 +29,57 @@ impl Shore {
     ) -> Result<Plan, Refusal> {
         let fleet = self.credentials.roster(self.node.ledger());
         picks.resolve(&fleet)?;
+        self.check_switched_off(version, order)?;
         let mut freed = order.boats.iter().filter(|(_, pick)| **pick == Pick::ByLot);
         match freed.find(|(name, _)| fleet.boats.iter().all(|boat| boat.name != **name)) {
             Some((name, _)) => Err(Refusal::NoSuchBoat(name.clone())),
             None => Ok(self.with_order(version, order)),
         }
+    }
+
+    /// Refuses to switch off a metric that the version has never had. An order may still be given twice.
+    fn check_switched_off(&self, version: Version, order: &Named) -> Result<(), Refusal> {
+        let watched =
+            Vec::from_iter(self.settings(version).watch.all_metrics().into_iter().map(|it| it.name));
+        let named = self.state.track(self.track).steering.named(version).metrics;
+        let signed =
+            || stages(self.node.ledger_of(self.track), version).iter().flat_map(|it| &it.plan.metrics);
+        let is_known = |name: &String| {
+            watched.contains(name)
+                || named.iter().any(|it| it.0 == *name)
+                || signed().any(|it| it.name == *name)
+        };
+        match order.metrics.iter().find(|(name, rule)| rule.is_none() && !is_known(name)) {
+            Some((name, _)) => {
+                Err(Refusal::NotWatched { version, name: name.clone(), watched: watched.join(", ") })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// If the record is a rotation: the boats that were left out of each version that it keeps with no stage. The stages may
+    /// be a thief's, so nothing else of them is kept.
+    pub(crate) fn picks_to_note(&self, record: &Content) -> Vec<(TrackName, Version, Picks)> {
+        let Content::Amendment(amendment) = record else { return Vec::new() };
+        let Some(rotation) = amendment.change.rotation() else { return Vec::new() };
+        let mut noted = Vec::new();
+        for ledger in self.node.ledgers().iter() {
+            let (epoch, roster) = (ledger.trust().epoch(), self.credentials.roster(ledger));
+            let standing = BTreeSet::from_iter(ledger.records().filter_map(|it| match &it.content {
+                Content::Stage(stage) if stage.epoch < epoch || rotation.stages.contains(&it.id) => {
+                    Some(stage.release)
+                }
+                _ => None,
+            }));
+            let voided = ledger.staged().filter(|(release, _)| {
+                (release.epoch < epoch || rotation.keeps(release)) && !standing.contains(&release.id())
+            });
+            let picks = voided.map(|(release, stage)| {
+                (ledger.track(), release.version, Picks { pin: Vec::new(), ..picks_of(stage, &roster) })
+            });
+            noted.extend(picks.filter(|(.., picks)| *picks != Picks::default()).take(MOST_NOTED));
+        }
+        noted
     }
 
     /// The rollout under way, with its version's settings.
@@ -56,7 +108,7 @@ impl Shore {
             let mut audience = self.selected(version, &plan.picks.labels);
             let is_new = |name: &String| order.boats.contains_key(name);
             Picks::keep(&mut plan.picks.pin, &audience, is_new);
-            let stages = super::audience::stages(ledger, version);
+            let stages = stages(ledger, version);
             audience.boats.retain(|boat| !stages.iter().any(|stage| stage.includes(boat.id)));
             Picks::keep(&mut plan.picks.exclude, &audience, is_new);
         }

@@ -2,6 +2,7 @@
 //!
 //! - Only a healthy version goes on to the plan's next stage. One in doubt gets the few more boats that the verdict asks for.
 //! - Boats that were held back get the version once their time is up, if it is still healthy.
+//! - A stage that passed earlier completes no rollout while it alerts.
 //! - Shore takes no step with a paused version, and does not call its rollout complete.
 
 use driftnet_node::Ticket;
@@ -66,7 +67,7 @@ impl Shore {
         let trial = self.judging.trial(stage).filter(|trial| trial.verdict().is_some())?;
         match &trial.answer.verdict {
             verdict::Verdict::Promote if rollout.percent_after(stage.percent).is_none() => {
-                Some(Move::End(Ending::Complete))
+                (!trial.alerts_since_it_passed()).then_some(Move::End(Ending::Complete))
             }
             _ if !rollout.runs_itself() || rollout.percent_after(stage.percent).is_none() => None,
             // A verdict from before a `resume` may rest on old reports.

@@ -141,6 +141,16 @@ impl Trial {
         Some(self.logged?.verdict).filter(|&logged| logged == self.finding.verdict)
     }
 
+    /// A stage that has passed is still called healthy while it alerts. Absent boats are no trouble if the rest are well.
+    pub(super) fn alerts_since_it_passed(&self) -> bool {
+        self.prospect.has_passed
+            && match self.answer.alert {
+                None => self.finding.alert,
+                Some(Alert::Unheard(_)) => !self.answer.is_well,
+                Some(_) => true,
+            }
+    }
+
     /// Whether the finding belongs in the log now. `rest` keeps a wavering boat from filling the disk.
     fn is_news(&self, now: Time, is_newest: bool, rest: Duration) -> bool {
         let Finding { verdict, alert, .. } = self.finding;
