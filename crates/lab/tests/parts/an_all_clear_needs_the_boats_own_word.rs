@@ -49,6 +49,22 @@ fn a_boat_that_drops_the_version_is_clear_at_once_and_one_that_never_named_it_is
     assert!(!shore.missing_list.polled.contains(&BoatId(1)));
 }
 
+/// The rolled-back version is such a boat's fallback.
+#[test]
+fn a_boat_that_last_named_a_newer_version_is_asked_again_too() {
+    let on_a_newer_version = |report: &mut Report| {
+        (report.state.running, report.state.newest) = (Some(Version(3)), Version(3));
+    };
+    let mut shore = staged_for_all();
+    shore.hear([3], on_a_newer_version);
+    shore.reports.remove(&BoatId(3));
+    shore.order(Order::Abort(NEW));
+    shore.wait(40);
+    assert!(unreverted(&shore).contains(&3) && shore.missing_list.polled.contains(&BoatId(3)));
+    shore.hear([3], on_a_newer_version);
+    assert!(!unreverted(&shore).contains(&3));
+}
+
 #[test]
 fn later_rollbacks_and_a_restart_clear_nobody() {
     let mut shore = staged_for_all();

@@ -117,6 +117,39 @@ fn a_hold_is_listed_until_the_boat_confirms_that_very_order() {
     assert!(shore.view().boats.iter().all(|boat| boat.hold.unwrap().confirmed == (boat.id.0 != 9)));
 }
 
+/// Boat 1 obeys an order that shore has lost, whose number is ahead of the clock. Returns whether it counts as held by a
+/// new order, and whether it would take that.
+fn holding_a_boat_that_is_ahead(lead: u32, has_reported: bool) -> (bool, bool) {
+    let mut shore = ShoreAlone::new();
+    let obeyed = shore.clock().0 + 6 + lead;
+    shore.hear([if has_reported { 1 } else { 2 }], |report| report.health.shore_hold = Some(obeyed));
+    shore.order(hold(boat(1))).unwrap().unwrap();
+    shore.wait(600);
+    let number = shore.view().boats[0].hold_order.unwrap().number;
+    shore.hear([1], |report| report.health.shore_hold = Some(obeyed));
+    (shore.view().boats[0].hold.is_none_or(|it| it.confirmed), number > obeyed)
+}
+
+#[test]
+fn a_new_hold_passes_the_number_of_one_that_shore_has_lost() {
+    for lead in [0, 1, 500] {
+        assert_eq!(holding_a_boat_that_is_ahead(lead, true), (false, true), "{lead}");
+    }
+    assert_eq!(holding_a_boat_that_is_ahead(1 << 30, true), (false, false));
+}
+
+#[test]
+fn or_stays_unconfirmed_if_the_boat_had_not_named_that_number_yet() {
+    assert!(!holding_a_boat_that_is_ahead(500, false).0);
+}
+
+/// A known issue: journal/bugs/12.151-a-holds-number-is-used-twice.md.
+#[test]
+#[should_panic(expected = "it counts as held")]
+fn even_if_the_two_numbers_are_the_same() {
+    assert!(!holding_a_boat_that_is_ahead(0, false).0, "it counts as held");
+}
+
 #[test]
 fn a_hold_ends_on_time_though_shore_restarts() {
     let mut shore = ShoreAlone::new();

@@ -75,6 +75,9 @@ pub struct Basis {
     /// With a rotation: the labels and the exclusions of the versions that lose all their stages.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) voided: Vec<(TrackName, Version, Picks)>,
+    /// With a hold: a number that one of its boats obeys, and that the log has yet to reach.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) obeyed: Option<u32>,
     /// With a heading: the state before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) snapshot: Option<Box<State>>,

@@ -105,7 +105,8 @@ impl Shore {
             let is_just_barred = forbidden.bars(&version) && self.reports.was_succeeded(version);
             self.reports.since_start(boat).is_some()
                 && match word.state.running.cmp(&Some(version)) {
-                    Ordering::Greater => true,
+                    // It may have fallen back to this version since an earlier report.
+                    Ordering::Greater => self.reports.is_after_rollback(word, version),
                     Ordering::Equal if forbidden.bars(&version) => false,
                     // A boat on an older version could move on to this one, unless it has heard that it must not.
                     _ => {
@@ -143,11 +144,12 @@ impl Shore {
         let is_due = |it: &Version| {
             self.reports.forbidden_since(*it).is_some_and(|since| self.now - since >= REVERT_QUESTION_DELAY)
         };
+        let latest = forbidden.versions.keys().max_by_key(|it| self.reports.forbidden_since(**it));
         let must_be_asked = |&boat: &BoatId| {
-            let Some(state) = self.reports.last_ran(boat).map(|word| word.state) else { return false };
-            if state.running.as_ref() > forbidden.versions.keys().next_back()
-                || state.running.iter().chain([&state.newest]).any(|it| forbidden.bars(it))
-            {
+            let Some(word @ LastRan { state, .. }) = self.reports.last_ran(boat) else { return false };
+            let is_beyond_all = state.running.as_ref() > forbidden.versions.keys().next_back()
+                && latest.is_none_or(|&it| self.reports.is_after_rollback(word, it));
+            if is_beyond_all || state.running.iter().chain([&state.newest]).any(|it| forbidden.bars(it)) {
                 return false;
             }
             let Reverts { exposed_to, has_left } = self.reverts_of(boat, &forbidden);

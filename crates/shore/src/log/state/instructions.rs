@@ -29,6 +29,7 @@ impl Instructions {
                 let is_replaced =
                     |task| matches!(task, Task::Hold(old) if hold.track.is_none() || hold.track == old.track);
                 self.remove(boats, |it| is_replaced(it.task));
+                self.last_number = self.last_number.max(entry.basis.obeyed.unwrap_or(0));
                 self.add(hold.since, Task::Hold(*hold), boats);
             }
             AuditAction::AskedForLogs { clock, boats, .. } => {
@@ -41,6 +42,10 @@ impl Instructions {
             AuditAction::Restored if !self.is_unused() => self.restored_after = Some(self.last_number),
             _ => {}
         }
+    }
+
+    pub fn has_reached(&self, number: u32) -> bool {
+        number <= self.last_number
     }
 
     /// Whether the order is from a backup, so that one which is lost may have replaced it.

@@ -164,6 +164,9 @@ impl Shore {
         if entry.action == AuditAction::CaughtUp {
             entry.basis.runners = self.node.ledgers().iter().filter_map(|it| self.missed(it)).collect();
         }
+        if let AuditAction::Held { hold, boats, .. } = &entry.action {
+            entry.basis.obeyed = self.lost_number(boats, hold.since);
+        }
         Entry { who, held_back, track: self.track, ..entry }
     }
 

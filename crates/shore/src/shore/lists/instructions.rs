@@ -25,6 +25,8 @@ const MOST_BYTES: usize = 400;
 const TURN_S: u32 = 30;
 /// Bounds the snapshots of shore's state.
 const MOST_STANDING: usize = 2000;
+/// Orders that come faster than one a second get numbers that are ahead of the clock. Only a thief's are further ahead than this.
+const MOST_AHEAD: u32 = 3600;
 
 impl Shore {
     pub(crate) fn hold(
@@ -58,6 +60,14 @@ impl Shore {
         Ok(())
     }
 
+    /// The highest number that one of these boats obeys, if it is of an order that the log has lost.
+    pub(crate) fn lost_number(&self, boats: &BitSet, clock: u32) -> Option<u32> {
+        let obeyed = boats.iter().filter_map(|boat| self.reports.report(BoatId(boat))?.health.shore_hold);
+        obeyed
+            .filter(|&it| !self.state.instructions.has_reached(it) && it.saturating_sub(clock) <= MOST_AHEAD)
+            .max()
+    }
+
     fn addressed(&self, Addressees { names, labels }: &Addressees) -> Result<BitSet, Refusal> {
         let ledger = self.node.ledger_of(self.track);
         let mut roster = self.credentials.roster(ledger);
@@ -89,10 +99,12 @@ impl Shore {
             let left_s = if is_over { 0 } else { hold.left_s(clock) };
             (boat, HoldView { left_s, confirmed })
         };
-        // A restored shore may lack the order that a boat obeys. Only a thief's has a number that is ahead of the clock.
+        // A restored shore may lack the order that a boat obeys, in place of one from its backup. Only a thief's has a number
+        // that stays ahead of the clock.
         let is_latest = |&(boat, (number, _)): &(BoatId, (u32, Hold))| {
             let obeyed = self.reports.report(boat).and_then(|report| report.health.shore_hold);
-            obeyed.is_none_or(|obeyed| obeyed <= number || obeyed > clock)
+            !self.state.instructions.is_from_a_backup(number)
+                || obeyed.is_none_or(|obeyed| obeyed <= number || obeyed > clock)
         };
         let holds = self.state.instructions.holds(self.track, clock).into_iter().filter(is_latest).map(view);
         holds.filter(|(_, hold)| hold.left_s > 0 || !hold.confirmed).collect()
