@@ -11,7 +11,7 @@ No seed, scenario or checker of the simulator or the swarm changed. No test was 
 
 | Test | What was lost | What restores it |
 |---|---|---|
-| `even_after_its_rollout_was_complete`, `and_someone_is_told_if_another_station_brought_it` and `the_alert_for_a_number_far_ahead_ends_with_the_next_stage` | They used to run the real `rotate`. Their shared function `withdraw` now signs a rotation of 0.2.0's kind by hand, and deletes the lists of published files. These three reuse no number, so no ruling asks for that. They no longer show that today's rotation gives exit code 3, a notification and an alert. | **This is still to do.** These three should run `rotate --fleet fleet --records RECORDS release --withdraw VERSION` again, and leave those lists alone. |
+| `even_after_its_rollout_was_complete`, `and_someone_is_told_if_another_station_brought_it` and `the_alert_for_a_number_far_ahead_ends_with_the_next_stage` | They used to run the real `rotate`. Their shared function `withdraw` now signs a rotation of 0.2.0's kind by hand, and deletes the lists of published files. These three reuse no number, so the design does not ask for that. They no longer show that today's rotation gives exit code 3, a notification and an alert. | **This is still to do.** These three should run `rotate --fleet fleet --records RECORDS release --withdraw VERSION` again, and leave those lists alone. |
 | `at_any_step_of_a_rollback_and_the_slot_never_starts_again` | It used to roll back just after the slot was kept. A new wait put that off until the run was steady, a minute later. | This was restored in 6e5c975f. It now waits only until both copies of `slots.json` show the kept slot's first strike. |
 
 ## Required by the design
