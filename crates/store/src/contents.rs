@@ -64,6 +64,8 @@ pub struct Contents {
     pub is_planned_start: bool,
     /// The track has no detector that could have outlived the last run, so no version is ever suspected. The daemon sets it.
     pub is_the_daemons_own: bool,
+    /// A version is read whole as it loads, so it can run on while its files are damaged. The daemon sets it.
+    pub runs_from_memory: bool,
     /// How long earlier runs have owed the detector a `stop`, if they noted that. The daemon sets it.
     pub stop_owed_for: Option<Duration>,
     /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
@@ -105,6 +107,7 @@ impl Contents {
             short_starts: 0,
             is_planned_start: false,
             is_the_daemons_own: false,
+            runs_from_memory: false,
             stop_owed_for: None,
             slowest_load_s: 0,
             notes: Vec::new(),

@@ -7,6 +7,7 @@ use crate::{
     durable::or_later,
     packs::ChunkFiles,
     paths::{self, of_track},
+    sisters_folder::LastUser,
     store::read_whole,
 };
 
@@ -21,7 +22,7 @@ pub(crate) struct Stock<'a> {
     pub from_second: &'a [Verified<Record>],
     /// What the second place has of the holds.
     pub holds: Vec<Kept>,
-    pub is_inherited: bool,
+    pub last_user: LastUser,
 }
 
 impl Stock<'_> {
@@ -44,8 +45,10 @@ impl Stock<'_> {
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));
         contents.is_unsettled = store.records().is_unsettled(track, self.from_second);
 
+        let releases = || self.releases.iter().filter(|release| release.track() == track);
+        store.disown_track(self.last_user, &contents, releases());
         self.add_factory(&mut contents);
-        for release in self.releases.iter().filter(|release| release.track() == track) {
+        for release in releases() {
             let held = self.held(release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             contents.has_run |= store.records().is_offered(release);
@@ -55,9 +58,7 @@ impl Stock<'_> {
         }
         store.built().extend(contents.built.iter().cloned());
         contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
-        if self.is_inherited {
-            store.inherit(&mut contents);
-        }
+        store.inherit(self.last_user, &mut contents);
         self.follow_current(&mut contents);
         contents
     }

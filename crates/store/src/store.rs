@@ -102,16 +102,9 @@ impl Store {
             unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
-        let (holds, is_inherited) = (holds_in_second.clone(), store.is_inherited());
-        let stock = Stock {
-            store: &store,
-            releases,
-            chunks,
-            folders,
-            from_second: &from_second,
-            holds,
-            is_inherited,
-        };
+        let (holds, last_user) = (holds_in_second.clone(), store.last_user());
+        let stock =
+            Stock { store: &store, releases, chunks, folders, from_second: &from_second, holds, last_user };
         let of_track = |factory: &Release| {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {

@@ -4,6 +4,8 @@
 //! kept in both places, and the boat answers for every track in it. Only [`HookRunner`](super::detector::HookRunner)
 //! changes the record, and does so before it runs a command that loads.
 
+mod left_behind;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
@@ -14,12 +16,13 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::backoff;
-use driftnet_release::{TrackName, Trust};
+use driftnet_node::{Node, backoff};
+use driftnet_release::{Release, TrackName, Trust};
 use driftnet_store::{DETECTORS as FILE, Memo, MemoWriter, Reading, Saving};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
+use self::left_behind::LeftBehind;
 use super::{spawn_thread, timers};
 use crate::config::{Config, Detector};
 
@@ -41,6 +44,14 @@ fn control_alike(one: &Detector, other: &Detector) -> bool {
     (&one.activate, &one.activate_folder, &one.stop) == (&other.activate, &other.activate_folder, &other.stop)
 }
 
+/// Commands that a rotation has withdrawn, and whose place no others have taken.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct LastResort {
+    commands: Given,
+    /// `None` until the node has been asked.
+    left: Option<LeftBehind>,
+}
+
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Entries {
     /// `None` for a track on which the boat has only moved `current`.
@@ -51,6 +62,8 @@ struct Entries {
     /// What `commands` has held before, oldest first, to return to if its source is withdrawn.
     #[serde(default)]
     earlier: BTreeMap<TrackName, Vec<Given>>,
+    #[serde(default)]
+    last_resort: BTreeMap<TrackName, LastResort>,
     /// How many runs in a row have begun their first load with inherited commands, and not outlived it.
     #[serde(default)]
     unended: BTreeMap<TrackName, u32>,
@@ -75,8 +88,6 @@ struct State {
     writer: Option<MemoWriter>,
     /// What this run's config writes out.
     written: BTreeMap<TrackName, Given>,
-    /// What was inherited when this run heard of a rotation. If nothing has taken its place, a revert still needs it.
-    last_resort: BTreeMap<TrackName, Given>,
     /// The config's tables as they are written, whatever their source.
     own: BTreeMap<TrackName, Detector>,
     /// The config lacks a release that the boat has kept, so its way to load and stop a detector may be out of date.
@@ -117,7 +128,7 @@ impl State {
             self.written.get(&track),
             self.proven(track),
             self.entries.unproven.get(&track),
-            self.last_resort.get(&track),
+            self.entries.last_resort.get(&track).map(|it| &it.commands),
         ];
         let same = known.into_iter().flatten().find(|it| control_alike(&it.detector, &detector));
         Given { source: same.map(|it| it.source.clone()).unwrap_or_default(), detector }
@@ -127,14 +138,20 @@ impl State {
     fn drop_withdrawn(&mut self) {
         let Some(trust) = &self.trust else { return };
         let stands = |it: &Given| trust.withdrawn(&it.source).is_none();
-        let Entries { commands, unproven, earlier, .. } = &mut self.entries;
+        let Entries { commands, unproven, earlier, last_resort, .. } = &mut self.entries;
         unproven.retain(|_, it| stands(it));
         earlier.values_mut().for_each(|all| all.retain(stands));
         for (track, proven) in commands {
             if let Some(withdrawn) = proven.take_if(|it| !stands(it)) {
                 *proven = earlier.get_mut(track).and_then(Vec::pop);
                 // The launcher may have started this run on that very release.
-                self.written.entry(*track).or_insert(withdrawn);
+                self.written.entry(*track).or_insert(withdrawn.clone());
+                if last_resort.get(track).is_none_or(|it| it.commands.source != withdrawn.source) {
+                    last_resort.insert(*track, LastResort { commands: withdrawn, left: None });
+                }
+            }
+            if proven.is_some() {
+                last_resort.remove(track);
             }
         }
     }
@@ -177,7 +194,10 @@ impl DetectorRecord {
 
     /// The commands that were last run to load it, whether or not they worked.
     pub fn latest_commands(&self, track: TrackName) -> Option<Detector> {
-        self.state().latest(track).map(|it| it.detector.clone())
+        let state = self.state();
+        let last_resort = state.entries.last_resort.get(&track);
+        let needed = last_resort.filter(|it| it.left.as_ref().is_none_or(LeftBehind::can_be_rolled_back));
+        state.latest(track).or(needed.map(|it| &it.commands)).map(|it| it.detector.clone())
     }
 
     /// Those commands, if their `activate` is taken to end the daemon.
@@ -248,10 +268,41 @@ impl DetectorRecord {
         let state = &mut *self.state();
         if let Some(known) = state.trust.as_mut().filter(|known| known.epoch() != trust.epoch()) {
             *known = trust.clone();
-            let inherited = |&track| Some((track, state.inherited(track)?.clone()));
-            let inherited = Vec::from_iter(state.entries.commands.keys().filter_map(inherited));
-            state.last_resort.extend(inherited);
             state.drop_withdrawn();
+        }
+    }
+
+    /// `None` unless withdrawn commands must take off the model that they left. Otherwise its versions that are rolled
+    /// back, as far as they are known by name.
+    pub fn to_take_off(&self, node: &Node, track: TrackName) -> Option<Vec<Release>> {
+        let state = &mut *self.state();
+        let left = &mut state.entries.last_resort.get_mut(&track)?.left;
+        let is_news = left.is_none();
+        let rolled_back = left.get_or_insert_with(|| LeftBehind::of(node, track)).to_take_off(node);
+        if is_news {
+            state.save();
+        }
+        rolled_back.filter(|_| !state.has_its_own(track))
+    }
+
+    /// Call when these commands have loaded a model, which is then all that they have left.
+    pub fn note_loaded(&self, track: TrackName, commands: &Detector) {
+        let state = &mut *self.state();
+        let last_resort = state.entries.last_resort.get_mut(&track);
+        if let Some(it) = last_resort.filter(|it| control_alike(&it.commands.detector, commands)) {
+            it.left = None;
+        }
+    }
+
+    /// Call when the run ends in order, which shows that no `activate` of its has taken the boat down.
+    pub fn finish(&self) {
+        let mut state = self.state();
+        let State { entries, noted, .. } = &mut *state;
+        let taken_back = entries.unended.extract_if(.., |track, _| noted.contains(track)).count();
+        let saving = (taken_back > 0).then(|| state.save()).flatten();
+        drop(state);
+        for answer in saving.iter().flat_map(|it| [&it.data, &it.second]) {
+            let _ = answer.recv_timeout(timers::DETECTOR_RECORD_TIMEOUT);
         }
     }
 
@@ -279,10 +330,11 @@ impl DetectorRecord {
     }
 
     /// The commands that are now to load and stop the track's detector, if they differ from those `in_use`. A slow place,
-    /// a failed load, a rotation or a revert can change them at any time.
+    /// a failed load or a rotation can change them at any time, and so can [a revert](Self::to_take_off).
     pub fn in_force(&self, track: TrackName, in_use: &Detector, is_reverting: bool) -> Option<Detector> {
         let (state, none) = (self.state(), Detector::default());
-        let last_resort = state.last_resort.get(&track).filter(|_| is_reverting && !state.has_its_own(track));
+        let last_resort =
+            state.entries.last_resort.get(&track).filter(|_| is_reverting).map(|it| &it.commands);
         let recorded = state.inherited(track).or(last_resort);
         let due = recorded.map(|it| &it.detector).or(state.own.get(&track)).unwrap_or(&none);
         (state.entries.commands.contains_key(&track) && !control_alike(due, in_use)).then(|| due.clone())
@@ -298,6 +350,12 @@ impl DetectorRecord {
                 *known = if is_later { commands.or(known.take()) } else { known.take().or(commands) };
             }
             state.entries.names.extend(value.names);
+            for (track, last_resort) in value.last_resort {
+                let is_later = serial > state.serial && !state.noted.contains(&track);
+                if is_later || !state.entries.last_resort.contains_key(&track) {
+                    state.entries.last_resort.insert(track, last_resort);
+                }
+            }
             if serial > state.serial {
                 state
                     .entries

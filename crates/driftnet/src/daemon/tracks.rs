@@ -33,6 +33,7 @@ struct TrackSetup {
 
 pub struct TrackThreads {
     pub detector: HookRunner,
+    record: DetectorRecord,
     /// Runs the `health` command, which must never stand in a revert's way.
     sampler: HookRunner,
     /// The load of [no model](no_model), while `stop` runs in its place.
@@ -83,6 +84,7 @@ impl Tracks {
     }
 
     pub fn finish(self) {
+        self.setup.record.finish();
         self.all.into_values().for_each(|track| track.stop_deadline.finish());
     }
 }
@@ -98,6 +100,7 @@ impl TrackSetup {
                 Role::Shore => Symptoms::default(),
             },
             unloading: None,
+            record: record.clone(),
             detector: HookRunner::new(config, station, record, post.clone())?,
             sampler: HookRunner::new(config, station, record, post.clone())?,
         })
@@ -107,7 +110,11 @@ impl TrackSetup {
 impl TrackThreads {
     /// Whatever was confirmed under other commands is no proof.
     fn recall_commands(&mut self, node: &mut Node, track: TrackName) {
-        if self.detector.recall_commands(node.suspicion(track).is_some()) {
+        let to_take_off = self.record.to_take_off(node, track);
+        if self.detector.commands().activate.is_none() {
+            to_take_off.iter().flatten().for_each(|release| node.add_to_detector(release));
+        }
+        if self.detector.recall_commands(to_take_off.is_some()) {
             node.doubt_detector(track);
             self.symptoms
                 .note(Symptom::Commands { has_activate: self.detector.commands().activate.is_some() });
@@ -134,6 +141,7 @@ impl TrackThreads {
             if !unloads {
                 self.detector.take_charge();
             }
+            self.record.note_loaded(track, self.detector.commands());
             self.answer(now, node, call, None);
             node.resume_silence(track, handover.silence(track));
         } else if let Some(answer) = self.detector.start(DetectorCall { hook, ..call.clone() }) {
@@ -185,7 +193,11 @@ impl TrackThreads {
             }
             failure
         } else if let Some(answer) = self.detector.finish(&exit) {
-            node.handle_detector(now, call.track, self.unloading.unwrap_or(call.hook), answer);
+            let hook = self.unloading.unwrap_or(call.hook);
+            if hook.loads() && answer == Answer::Passed {
+                self.record.note_loaded(call.track, self.detector.commands());
+            }
+            node.handle_detector(now, call.track, hook, answer);
             exit.result.err()
         } else {
             return;

@@ -392,9 +392,8 @@ fn a_sisters_data_folder_does_not_pass_a_boats_own_check() {
     assert_brant_stays_on_version_1(&mut harbour);
 }
 
-/// A known issue: journal/bugs/2.100-a-sisters-data-folder.md. Version 0.2.0 writes no `detectors.json`.
+/// Version 0.2.0 writes no `detectors.json`.
 #[test]
-#[should_panic(expected = "it ran a version that no stage gives it")]
 fn nor_does_a_folder_that_names_no_boat_put_it_in_her_stage() {
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
@@ -402,6 +401,28 @@ fn nor_does_a_folder_that_names_no_boat_put_it_in_her_stage() {
     harbour.wait_running("auk", 2);
     copy_the_data_folder(&mut harbour);
     fs::remove_file(harbour.path("brant/data/detectors.json")).unwrap();
+    harbour.refused("guard --config brant/driftnet.toml", &[]);
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it ran a version that no stage gives it");
+    assert_brant_stays_on_version_1(&mut harbour);
+
+    harbour.stop("auk", Signal::TERM);
+    fs::remove_file(harbour.path("auk/data/detectors.json")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 2), "the canary lost its own version");
+}
+
+/// A known issue: journal/bugs/2.100-a-sisters-data-folder.md.
+#[test]
+#[should_panic(expected = "it took a version that it has never checked")]
+fn nor_does_such_a_folder_pass_its_check() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    harbour.configure("brant", "[detector]\ncheck = 'sleep 600'");
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    copy_the_data_folder(&mut harbour);
+    fs::remove_file(harbour.path("brant/data/detectors.json")).unwrap();
+    harbour.ok("recover --config brant/driftnet.toml");
+    assert!(harbour.is_current("brant", 1), "it took a version that it has never checked");
 }

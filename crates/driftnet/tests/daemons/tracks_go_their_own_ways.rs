@@ -401,3 +401,21 @@ fn a_boat_that_has_lost_the_label_returns_to_its_repaired_model() {
     harbour.start("auk");
     harbour.wait_sorting("brant", 2);
 }
+
+#[test]
+fn a_sisters_data_folder_does_not_bring_her_track() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    harbour.copy("brant/data", "auk/data");
+    for version in [2, 3] {
+        harbour.start("auk");
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+        harbour.stop("auk", Signal::TERM);
+        assert_eq!(harbour.read("auk/loads"), "");
+        harbour.refused("guard --track sorter --config auk/driftnet.toml", &[]);
+    }
+}

@@ -196,6 +196,11 @@ impl Detector {
         self.may_load(release);
     }
 
+    /// The next load or `stop` rids the detector of it.
+    pub fn add(&mut self, release: &Release) {
+        self.may_have.add(release);
+    }
+
     fn may_load(&mut self, release: &Release) {
         self.may_have.add(release);
         self.may_have_after_call.add(release);

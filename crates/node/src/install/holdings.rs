@@ -48,7 +48,7 @@ impl Holdings {
         for Holding { release, rolled_back, corrupt } in &mut self.0 {
             let before = (*rolled_back, *corrupt);
             *rolled_back |= ledger.is_rolled_back(release);
-            *corrupt |= installed.is_damaged(release);
+            *corrupt |= installed.is_unfit(release);
             is_news |= before != (*rolled_back, *corrupt);
         }
         is_news

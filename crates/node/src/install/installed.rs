@@ -40,6 +40,7 @@ pub(crate) struct Installed {
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
     is_the_daemons_own: bool,
+    runs_from_memory: bool,
     /// The version that a hold is keeping the boat on.
     pub held_on: Option<Version>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
@@ -68,6 +69,8 @@ struct Built {
     release: Release,
     loaded: bool,
     damaged: bool,
+    /// The version has loaded in this run, and needs its files no more.
+    is_in_memory: bool,
     /// The version is damaged, and this disk alone cannot repair it.
     needs_help: bool,
     /// The boat has fallen past the version. It stays a fallback, but going back to it is a move forward.
@@ -98,6 +101,7 @@ impl Built {
             release,
             loaded: false,
             damaged: false,
+            is_in_memory: false,
             needs_help: false,
             passed_over: None,
             made_at,
@@ -105,8 +109,12 @@ impl Built {
         }
     }
 
+    fn is_unfit(&self) -> bool {
+        self.damaged && !self.is_in_memory
+    }
+
     fn is_usable(&self) -> bool {
-        !self.damaged && self.passed_over.is_none()
+        !self.is_unfit() && self.passed_over.is_none()
     }
 }
 
@@ -116,6 +124,7 @@ impl Installed {
         let mut installed = Self { built, unfinished: contents.unfinished.clone(), kept, ..Self::default() };
         installed.is_the_daemons_own = contents.is_the_daemons_own;
         contents.marks.iter().for_each(|(release, mark)| installed.mark(release, *mark));
+        installed.runs_from_memory = contents.runs_from_memory;
         installed
     }
 
@@ -126,6 +135,16 @@ impl Installed {
 
     pub fn is_damaged(&self, release: &Release) -> bool {
         self.built.get(&key(release)).is_some_and(|built| built.damaged)
+    }
+
+    /// Whether damage keeps the version from running.
+    pub fn is_unfit(&self, release: &Release) -> bool {
+        self.built.get(&key(release)).is_some_and(Built::is_unfit)
+    }
+
+    /// Call when the version is to be loaded again, and cannot be.
+    pub fn note_files_needed(&mut self, release: &Release) {
+        self.built.entry(key(release)).and_modify(|built| built.is_in_memory = false);
     }
 
     /// Whether the version's last try failed through its own fault. It may yet have another try.
@@ -396,6 +415,7 @@ impl Installed {
         }
         if let Some(built) = self.built.get_mut(&key(release)) {
             built.loaded = mark.has_loaded();
+            built.is_in_memory = self.runs_from_memory && mark == Mark::Loaded;
             built.damage_marked = (mark == Mark::LeftDamaged).then_some(Marked::Earlier);
             built.passed_over = match mark {
                 Mark::PassedOver(_) => Some(Passed::Refused),
@@ -450,7 +470,7 @@ impl Installed {
     pub fn awaited_repair(&self, ledger: &Ledger) -> Option<&Release> {
         let mut hopeful =
             self.fallbacks(ledger).filter(|built| built.passed_over.is_none() && !built.needs_help);
-        hopeful.next().filter(|built| built.damaged).map(|built| &built.release)
+        hopeful.next().filter(|built| built.is_unfit()).map(|built| &built.release)
     }
 
     /// Call when no build of the version can begin with what this disk has.

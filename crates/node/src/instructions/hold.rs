@@ -78,6 +78,10 @@ impl ShoreHold {
         self.0.iter_mut().for_each(|taken| taken.began_on = None);
     }
 
+    pub fn save_again(&mut self, now: Time) {
+        self.0.iter_mut().filter(|taken| taken.began_on.is_some()).for_each(|taken| taken.save_at = now);
+    }
+
     /// Takes up what an earlier run saved in the second place.
     pub fn recall(&mut self, now: Time, ledger: &Ledger, saved: &Bytes) {
         let Some(copy) = decode(saved) else { return };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::Time;
-use driftnet_release::{Diagnosis, TrackName, Version};
+use driftnet_release::{Diagnosis, Release, TrackName, Version};
 use driftnet_store::Contents;
 use driftnet_transfer::Input;
 
@@ -71,6 +71,16 @@ impl Node {
     /// Call if the track's detector may not have what it last confirmed. Its model is loaded again.
     pub fn doubt_detector(&mut self, track: TrackName) {
         self.with_track(track, |track, _| track.doubt_detector());
+    }
+
+    /// The versions that the track's detector may have.
+    pub fn detector_may_have(&self, track: TrackName) -> impl Iterator<Item = &Release> {
+        self.track(track).detector_may_have()
+    }
+
+    /// Call if the release's detector may still have it, because no command ran for the loads since.
+    pub fn add_to_detector(&mut self, release: &Release) {
+        self.with_track(release.track(), |track, _| track.add_to_detector(release));
     }
 
     /// Call if the boat has ever given the track's detector a model. It then obeys the track's rollbacks, whatever its

@@ -26,6 +26,7 @@ impl Track {
         if std::mem::replace(&mut self.lease_began_on, began_on).is_some_and(|it| Some(it) != began_on) {
             // The outdated lease may have capped the version.
             self.installed.held_on = self.hold_began_on(now).or(self.installed.held_on);
+            self.shore_hold.save_again(now);
         }
         self.installed.held_on = self.installed.held_on.or(began_on);
         self.cap_held_version(now);

@@ -168,6 +168,14 @@ impl Track {
         self.activator.doubt();
     }
 
+    pub fn detector_may_have(&self) -> impl Iterator<Item = &Release> {
+        self.activator.may_have()
+    }
+
+    pub fn add_to_detector(&mut self, release: &Release) {
+        self.activator.add_to_detector(release);
+    }
+
     pub fn note_no_score(&mut self, now: Time) {
         self.activator.handle_sample(now, false);
     }
@@ -225,10 +233,11 @@ impl Track {
         Ok(())
     }
 
-    fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, .. }: &mut Shared) {
+    fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, gossip, .. }: &mut Shared) {
         let Self { shore_hold, reporter: Some(reporter), .. } = self else { return };
         let was_held = shore_hold.ends_at() > link.now;
-        let list = router.flood.list_in_force(ledger.trust());
+        // An order that the second place is about to tell of would pass for a new one. No move forward begins meanwhile.
+        let list = router.flood.list_in_force(ledger.trust()).filter(|_| !gossip.waking.awaits_a_place);
         if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
             reporter.prompts += 1;
         }

@@ -260,3 +260,29 @@ fn a_lease_that_turns_out_to_have_ended_names_no_version() {
         assert_eq!(boat.has, Some(2));
     }
 }
+
+#[test]
+fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_version() {
+    let (mut boat, order) = (Aboard::on(2), list(1000, Some((1000, 36000))));
+    hear(&mut boat.bench, &order);
+    boat.pass(5, obeys);
+    let (mut boat, second_place) = restarted_without_second(boat);
+    boat.bench = boat.bench.restart_awaiting_the_second_place();
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    hear(&mut boat.bench, &order);
+    boat.pass(5, obeys);
+    boat.bench.node.handle_remembered(boat.bench.now, second_place);
+    offer_second(&mut boat);
+    assert_eq!(boat.has, Some(2));
+}
+
+#[test]
+fn a_second_place_that_never_answers_only_delays_a_hold() {
+    let mut boat = Aboard::on(1);
+    boat.bench = boat.bench.restart_awaiting_the_second_place();
+    hear(&mut boat.bench, &list(1000, Some((1000, 36000))));
+    boat.deliver(2);
+    boat.pass(120, obeys);
+    assert_eq!(boat.has, Some(1));
+    assert_eq!(confirmed(&mut boat.bench, &Lane::ALL), Some(1000));
+}

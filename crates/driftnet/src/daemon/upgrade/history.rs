@@ -24,7 +24,7 @@ pub struct TrialHistory {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
-    /// The slots that were still kept when the launcher needed their place for a newer one.
+    /// The slots that were still kept when the launcher needed their place for a newer one, or when they were damaged.
     displaced: Vec<Slot>,
     /// For each kind, the slot that was last tried, if every detector ran just before one of its trials. The number counts
     /// its trials since then that began with a detector down.
@@ -43,20 +43,33 @@ pub struct Control {
 }
 
 impl TrialHistory {
-    /// `built` has the slots whose releases the boat still has.
-    pub fn resume(config: &Config, built: &[Slot]) -> io::Result<Self> {
+    /// `known` has the slots whose releases the boat has not forgotten.
+    pub fn resume(config: &Config, known: &[Slot]) -> io::Result<Self> {
         let places = [&*config.data, &config.second];
         let mut saved: Saved = match Memo::read_latest(places, FILE, SECOND_PLACE) {
             Reading::Found(saved) => saved,
             Reading::Absent | Reading::Unknown(_) => Saved::default(),
         };
-        saved.displaced.retain(|slot| built.contains(slot));
+        saved.displaced.retain(|slot| known.contains(slot));
         Ok(Self { saved, memos: MemoWriter::start(places)? })
     }
 
-    /// Whether the launcher dropped the slot only for want of room, and not for crashes or deafness.
+    /// Whether the launcher dropped the slot only for want of room or for damage, and not for crashes or deafness.
     pub fn is_displaced(&self, slot: &Slot) -> bool {
         self.saved.displaced.contains(slot)
+    }
+
+    /// Call before the launcher is told to forget a kept slot that is only damaged.
+    pub fn note_damaged(&mut self, slot: &Slot) {
+        self.saved.displaced.push(slot.clone());
+        self.save_before_the_end();
+    }
+
+    /// If the boat leaves the slot again, that may be for crashes or deafness.
+    pub fn note_kept(&mut self, slot: &Slot) {
+        if self.saved.displaced.extract_if(.., |it| it == slot).count() > 0 {
+            self.memos.save(FILE, &self.saved);
+        }
     }
 
     /// How long the slot's next trial waits for a detector that an earlier one may have knocked out.
@@ -75,7 +88,10 @@ impl TrialHistory {
         self.saved.control = Some(control);
         self.saved.displace(slot, kept);
         self.saved.suspect(slot, detectors_run);
-        // The daemon is about to end.
+        self.save_before_the_end();
+    }
+
+    fn save_before_the_end(&self) {
         let saving = self.memos.save(FILE, &self.saved);
         [saving.data, saving.second].iter().for_each(|answer| _ = answer.recv_timeout(SECOND_PLACE));
     }

@@ -84,7 +84,8 @@ impl Upgrader {
         contents.is_planned_start = briefing.is_planned;
         contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
         let built = Vec::from_iter(contents.tracks.iter().flat_map(|it| it.built.clone()));
-        let slots = Vec::from_iter(built.iter().filter_map(slot_of));
+        let known = contents.records.iter().filter_map(|record| record.content.release());
+        let slots = Vec::from_iter(known.chain(&built).filter_map(slot_of));
         let mut history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
         let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
         let displaced = Vec::from_iter(built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)));
@@ -96,6 +97,7 @@ impl Upgrader {
                 [running, kept, &briefing.slots.set_aside].iter().any(|slots| among(slots, it))
             };
             in_slots.extend(known.filter(is_in_a_slot).cloned());
+            track.runs_from_memory = kind_of(track.factory.track()) == Some(Kind::Config);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
             start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
@@ -193,7 +195,11 @@ impl Upgrader {
             ToDaemon::Kept => {
                 self.proof = None;
                 if let Some(Launcher { briefing, .. }) = &mut self.launcher {
-                    briefing.launch.trial.iter().for_each(|trial| briefing.slots.keep(&trial.slot));
+                    if let Some((trial, history)) = briefing.launch.trial.as_ref().zip(self.history.as_mut())
+                    {
+                        briefing.slots.keep(&trial.slot);
+                        history.note_kept(&trial.slot);
+                    }
                     self.in_slots
                         .retain(|it| slot_of(it).is_some_and(|it| briefing.slots.kept.contains(&it)));
                 }
@@ -287,10 +293,22 @@ impl Upgrader {
             && self.proof.is_none()
             && !(self.is_ending || self.is_looking_back())
         {
-            let limit_s = timers::TRIAL_TIMEOUT.as_secs() as u32;
-            self.tell(ToLauncher::Try(Trial { slot, contact_s: Trial::NO_CONTACT, limit_s }));
-            self.end(now, node);
+            self.return_to(now, node, slot);
         }
+    }
+
+    fn return_to(&mut self, now: Time, node: &mut Node, slot: Slot) {
+        let limit_s = timers::TRIAL_TIMEOUT.as_secs() as u32;
+        self.tell(ToLauncher::Try(Trial { slot, contact_s: Trial::NO_CONTACT, limit_s }));
+        self.end(now, node);
+    }
+
+    /// Whether the slot has passed its trial here, and was dropped through no fault of its own. A trial would make the
+    /// launcher drop whatever a look back has left out, or crashes have set aside, and only shore's answer justifies that.
+    fn may_return_to(&self, slot: &Slot) -> bool {
+        self.history.as_ref().is_some_and(|history| history.is_displaced(slot))
+            && self.launcher.as_ref().is_some_and(|it| it.briefing.slots.set_aside.is_empty())
+            && !self.is_looking_back()
     }
 
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
@@ -330,10 +348,12 @@ impl Upgrader {
                 return None;
             }
             // The config was sound when this run read it, and the boat may need it to fetch the repair.
-            (_, Some(running))
-                if running.kind == Kind::Config && self.proof.is_none() && self.is_live(&running) =>
-            {
-                return Some(Err("the config's file is being repaired".to_owned().into()));
+            (_, Some(running)) if self.proof.is_none() && self.is_live(&running) => {
+                if running.kind == Kind::Config {
+                    return Some(Err("the config's file is being repaired".to_owned().into()));
+                }
+                self.history.iter_mut().for_each(|history| history.note_damaged(&running));
+                self.forget(now, node, &running);
             }
             (_, running) => running.iter().for_each(|running| self.forget(now, node, running)),
         }
@@ -350,6 +370,9 @@ impl Upgrader {
         let is_ready = self.may_switch(now, node)
             && !self.awaits_recovery(now, node, &slot)
             && !self.puts_off_repeat(now, node, &slot);
+        if is_ready && self.may_return_to(&slot) {
+            return self.return_to(now, node, slot);
+        }
         node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]

@@ -3,7 +3,7 @@ use std::{fs, thread, time::Duration};
 use driftnet_launcher::Slots;
 use rustix::process::Signal;
 
-use super::{CONFIG, launcher};
+use super::{CONFIG, PROGRAM, launcher};
 use crate::harbour::Harbour;
 
 /// The file `has` says whose commands loaded which version.
@@ -127,9 +127,7 @@ fn withdrawn_commands_take_off_a_model_that_is_rolled_back_later() {
     assert_reverts(&harbour);
 }
 
-/// A known issue: journal/bugs/1.120-withdrawn-commands-leave-their-model-running.md.
 #[test]
-#[should_panic(expected = "the detector kept the model")]
 fn withdrawn_commands_take_it_off_after_a_restart_too() {
     let mut harbour = on_inherited_commands();
     withdraw(&harbour, 2);
@@ -137,6 +135,45 @@ fn withdrawn_commands_take_it_off_after_a_restart_too() {
     harbour.start_with("auk", launcher());
     harbour.wait_on("auk", "default", 2);
     assert_reverts(&harbour);
+}
+
+#[test]
+fn and_after_newer_models_for_whose_rollback_they_do_not_run() {
+    let mut harbour = on_inherited_commands();
+    withdraw(&harbour, 2);
+    // The boat keeps too few fallbacks for version 2 to stay on its disk.
+    for version in 3..=7 {
+        harbour.release(version);
+        harbour.wait_on("auk", "default", version);
+    }
+    harbour.stop("auk", Signal::TERM);
+    harbour.start_with("auk", launcher());
+    harbour.wait_on("auk", "default", 7);
+    harbour.at_shore("rollback 7");
+    harbour.wait_on("auk", "default", 6);
+    assert_eq!(harbour.read("auk/has"), "thief 2\n");
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("the detector is rid of version 2", || harbour.read("auk/has") == "thief 6\n");
+    harbour.wait_until("the commands are dropped", || harbour.status("auk")["unconfirmed"] == true);
+    harbour.at_shore("rollback 6");
+    harbour.wait_until("the detector is rid of version 6", || harbour.read("auk/has") == "thief 5\n");
+}
+
+#[test]
+fn and_if_a_later_rotation_withdraws_the_model() {
+    let mut harbour = having_kept(&[&commands_of("thief")]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    withdraw(&harbour, 2);
+    harbour.wait_on("auk", CONFIG, 1);
+    harbour.release(3);
+    harbour.wait_on("auk", "default", 3);
+    harbour.stop("auk", Signal::TERM);
+    harbour.at_shore("export later --records-only");
+    harbour.ok("rotate release --withdraw 2 --fleet fleet --records later");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.start_with("auk", launcher());
+    harbour.wait_until("the detector is rid of version 2", || harbour.read("auk/has") == "thief 3\n");
 }
 
 #[test]
@@ -186,9 +223,7 @@ fn a_config_stays_in_force_while_its_file_is_repaired() {
     harbour.wait_on("auk", CONFIG, 2);
 }
 
-/// A known issue: journal/bugs/4.120-a-damaged-config-is-reported-as-stopped.md.
 #[test]
-#[should_panic(expected = "it says that it has stopped")]
 fn a_config_that_awaits_its_repair_is_not_said_to_be_stopped() {
     let mut harbour = having_kept(&[NO_COMMANDS]);
     harbour.stop("shore", Signal::TERM);
@@ -196,6 +231,40 @@ fn a_config_that_awaits_its_repair_is_not_said_to_be_stopped() {
     harbour.wait_for("auk", "damaged", 2);
     thread::sleep(Duration::from_secs(35));
     assert!(harbour.events("auk", "nothing_to_run").is_empty(), "it says that it has stopped");
+    harbour.wait_on("auk", CONFIG, 2);
+    harbour.ok(&format!("rollback 2 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
+    harbour.wait_on("auk", CONFIG, 1);
+}
+
+/// The boat is alone, and has started again since its kept program was damaged beyond its delta.
+fn with_a_ruined_program() -> Harbour {
+    let mut harbour = having_kept(&[]);
+    harbour.publish_script(2, "");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_on("auk", PROGRAM, 2);
+    harbour.at_shore("export everything");
+    harbour.stop("shore", Signal::TERM);
+    let starts = harbour.events("auk", "started").len();
+    harbour.ruin("auk", &format!("{PROGRAM}@2-"));
+    harbour.wait_until("it starts again", || harbour.events("auk", "started").len() > starts);
+    harbour
+}
+
+#[test]
+fn a_boat_returns_to_its_repaired_program_without_shore() {
+    let harbour = with_a_ruined_program();
+    harbour.wait_on("auk", PROGRAM, 1);
+    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.wait_on("auk", PROGRAM, 2);
+}
+
+/// A known issue: journal/bugs/4.106-corruption-drops-a-kept-config.md.
+#[test]
+#[should_panic(expected = "it fell to the packaged program")]
+fn a_damaged_program_runs_on_from_the_second_place() {
+    let harbour = with_a_ruined_program();
+    harbour.wait_until("it names its program", || !harbour.status_on("auk", PROGRAM)["running"].is_null());
+    assert!(harbour.status_on("auk", PROGRAM)["running"] == 2, "it fell to the packaged program");
 }
 
 fn about_to_look_back() -> Harbour {
@@ -225,9 +294,7 @@ fn a_held_boat_does_not_look_back() {
     assert!(harbour.events("auk", "looking_back").is_empty(), "it looked back");
 }
 
-/// A known issue: journal/bugs/4.109-past-the-last-good-config.md.
 #[test]
-#[should_panic(expected = "it fell to its own file")]
 fn three_rollbacks_at_once_lead_to_the_config_before_them() {
     let configs = ["second", "third", "fourth", "fifth"].map(commands_of);
     let mut harbour = having_kept(&configs.each_ref().map(String::as_str));
@@ -238,8 +305,8 @@ fn three_rollbacks_at_once_lead_to_the_config_before_them() {
     harbour.start_with("auk", launcher());
     harbour.wait_on("auk", CONFIG, 5);
     harbour.run("import records --config auk/driftnet.toml");
-    thread::sleep(Duration::from_secs(60));
-    assert!(harbour.status_on("auk", CONFIG)["running"] != 1, "it fell to its own file");
+    harbour.wait_on("auk", CONFIG, 2);
+    harbour.wait_until("its commands are in force", || harbour.read("auk/has") == "second 1\n");
 }
 
 #[test]

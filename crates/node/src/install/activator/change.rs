@@ -178,6 +178,10 @@ impl Activator {
         change.forward && (is_in_the_way || !installed.may_move_to(ledger, &change.release, self.boat))
     }
 
+    pub fn add_to_detector(&mut self, release: &Release) {
+        self.detector.add(release);
+    }
+
     pub(super) fn abandon(&mut self, out: &mut Outputs, installed: &mut Installed) {
         self.detector.abort(out);
         if let Some(change) = self.change.take() {
@@ -298,6 +302,7 @@ impl Activator {
     }
 
     fn handle_damaged(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: Change) {
+        installed.note_files_needed(&change.release);
         if let Step::VerifyAgain { .. } = change.step {
             if self.relapses.note_damaged_after_check(&change.release) {
                 return self.refuse(now, out, installed, change, Hook::Check);

@@ -32,6 +32,10 @@ impl Activator {
         self.swapped.as_ref().filter(|&it| current.all().eq([it]) && current.forbidden().next().is_none())
     }
 
+    pub fn may_have(&self) -> impl Iterator<Item = &Release> {
+        self.detector.may_have().all()
+    }
+
     pub fn stop(&self) -> Option<Stop> {
         self.detector.stop()
     }

@@ -92,6 +92,11 @@ impl Bench {
         Self::start_with(self.folder, self.radio, self.now, None, Default::default(), edit).in_earshot()
     }
 
+    pub fn restart_awaiting_the_second_place(self) -> Self {
+        let edit = |contents: &mut Contents| contents.second_is_unread = true;
+        Self::start_with(self.folder, self.radio, self.now, None, Default::default(), edit).in_earshot()
+    }
+
     pub fn resume_suspicion(&mut self, spent: Duration) {
         self.node.resume_suspicion(TrackName::DEFAULT, spent);
         self.carry_out();
