@@ -73,6 +73,11 @@ impl Node {
         self.with_track(track, |track, _| track.doubt_detector());
     }
 
+    /// Whether the release is built here, and not known to be damaged.
+    pub fn has_built(&self, release: &Release) -> bool {
+        self.track(release.track()).installed().has(release)
+    }
+
     /// The versions that the track's detector may have.
     pub fn detector_may_have(&self, track: TrackName) -> impl Iterator<Item = &Release> {
         self.track(track).detector_may_have()

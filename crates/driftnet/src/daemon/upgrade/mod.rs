@@ -243,6 +243,7 @@ impl Upgrader {
         // One thing changes at a time, so that a model is never judged by a config or program that is itself in doubt.
         let is_in_doubt = self.proof.is_some() || self.is_looking_back();
         node.bar_moves_forward(model_tracks(node).filter(|_| is_in_doubt).collect());
+        self.due_return(now, node).into_iter().for_each(|slot| self.return_to(now, node, slot));
         self.review_silence(now, node);
         // The program goes before the config, which may have keys that only the new program knows.
         for (kind, call) in std::mem::take(&mut self.calls) {
@@ -303,12 +304,18 @@ impl Upgrader {
         self.end(now, node);
     }
 
-    /// Whether the slot has passed its trial here, and was dropped through no fault of its own. A trial would make the
-    /// launcher drop whatever a look back has left out, or crashes have set aside, and only shore's answer justifies that.
-    fn may_return_to(&self, slot: &Slot) -> bool {
-        self.history.as_ref().is_some_and(|history| history.is_displaced(slot))
-            && self.launcher.as_ref().is_some_and(|it| it.briefing.slots.set_aside.is_empty())
-            && !self.is_looking_back()
+    /// A slot that has passed its trial here, was dropped through no fault of its own, and is again the newest that the
+    /// boat may run. The boat may need it to hear any station. But a trial makes the launcher drop whatever a look back has
+    /// left out, or crashes have set aside, and only shore's answer justifies that.
+    fn due_return(&self, now: Time, node: &Node) -> Option<Slot> {
+        let (history, launcher) = self.history.as_ref().zip(self.launcher.as_ref())?;
+        let due = node.ledgers().iter().filter(|it| node.has_move_due(it.track())).filter_map(|ledger| {
+            let newest = ledger.live().find(|release| ledger.allows(release, self.boat))?;
+            slot_of(newest).filter(|slot| history.is_displaced(slot) && node.has_built(newest))
+        });
+        let slots = &launcher.briefing.slots;
+        due.filter(|slot| slots.attempts_on(slot).is_none() && !slots.kept.contains(slot))
+            .find(|_| self.may_switch(now, node) && slots.set_aside.is_empty() && !self.is_looking_back())
     }
 
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
@@ -370,9 +377,6 @@ impl Upgrader {
         let is_ready = self.may_switch(now, node)
             && !self.awaits_recovery(now, node, &slot)
             && !self.puts_off_repeat(now, node, &slot);
-        if is_ready && self.may_return_to(&slot) {
-            return self.return_to(now, node, slot);
-        }
         node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]

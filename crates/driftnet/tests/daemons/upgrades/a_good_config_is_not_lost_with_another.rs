@@ -163,7 +163,7 @@ fn and_after_newer_models_for_whose_rollback_they_do_not_run() {
 }
 
 #[test]
-fn and_if_a_later_rotation_withdraws_the_model() {
+fn and_if_the_config_was_in_force_and_the_boat_is_off_for_the_rollback() {
     let mut harbour = having_kept(&[&commands_of("thief")]);
     harbour.release(2);
     harbour.wait_running("auk", 2);
@@ -172,9 +172,7 @@ fn and_if_a_later_rotation_withdraws_the_model() {
     harbour.release(3);
     harbour.wait_on("auk", "default", 3);
     harbour.stop("auk", Signal::TERM);
-    harbour.at_shore("export later --records-only");
-    harbour.ok("rotate release --withdraw 2 --fleet fleet --records later");
-    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.at_shore("rollback 2");
     harbour.start_with("auk", launcher());
     harbour.wait_until("the detector is rid of version 2", || harbour.read("auk/has") == "thief 3\n");
 }

@@ -171,11 +171,12 @@ fn clean_stops_do_not_count_against_an_inherited_activate() {
 #[test]
 #[should_panic(expected = "it started that detector again")]
 fn an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_too() {
-    let harbour = Harbour::launched(&["auk"]);
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'echo own > by'\nstop = 'true'");
+    let harbour = harbour.launch(&["auk"]);
     harbour.publish_config(2, "[detector]\nactivate = 'echo released > by'\nstop = 'true'");
     harbour.stage_on(CONFIG, 2);
     harbour.wait_on("auk", CONFIG, 2);
-    harbour.configure("auk", "[detector]\nactivate = 'echo own > by'\nstop = 'true'");
     let mut harbour = set_aside(harbour);
     for _ in 0..4 {
         harbour.wait_on("auk", "default", 1);
