@@ -190,6 +190,23 @@ fn an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_t
     assert!(harbour.read("auk/by") == "own\n", "it started that detector again");
 }
 
+/// A known issue: journal/bugs/4.109-past-the-last-good-config.md.
+#[test]
+#[should_panic(expected = "it fell past its last good config")]
+fn crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped() {
+    let harbour = Harbour::launched(&["auk"]);
+    for version in 2..=4 {
+        harbour.publish_config(version, &format!("[disk]\nscrub_mb_per_s = {version}"));
+        harbour.stage_on(CONFIG, version);
+        harbour.wait_on("auk", CONFIG, version);
+    }
+    harbour.at_shore(&format!("rollback 4 --track {CONFIG}"));
+    harbour.wait_on("auk", CONFIG, 3);
+    let harbour = set_aside(harbour);
+    thread::sleep(Duration::from_secs(40));
+    assert!(harbour.status_on("auk", CONFIG)["running"] == 2, "it fell past its last good config");
+}
+
 /// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.
 #[test]
 fn a_trial_does_not_put_off_the_reload_of_a_dead_detector() {
