@@ -65,8 +65,8 @@ impl TrialHistory {
         self.save_before_the_end();
     }
 
-    /// If the boat leaves the slot again, that may be for crashes or deafness.
-    pub fn note_kept(&mut self, slot: &Slot) {
+    /// Call once the slot is kept again, or has used up its attempts. It then has no more right to a return.
+    pub fn note_tried(&mut self, slot: &Slot) {
         if self.saved.displaced.extract_if(.., |it| it == slot).count() > 0 {
             self.memos.save(FILE, &self.saved);
         }

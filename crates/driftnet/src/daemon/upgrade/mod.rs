@@ -178,6 +178,7 @@ impl Upgrader {
         {
             // The node now remembers the failure. If the operator orders a retry, the count begins again.
             self.forget(now, node, &slot);
+            self.history.iter_mut().for_each(|history| history.note_tried(&slot));
             return tracks.of(call.track).answer(now, node, call, Some(failure));
         }
         self.calls.insert(slot.kind, call);
@@ -198,7 +199,7 @@ impl Upgrader {
                     if let Some((trial, history)) = briefing.launch.trial.as_ref().zip(self.history.as_mut())
                     {
                         briefing.slots.keep(&trial.slot);
-                        history.note_kept(&trial.slot);
+                        history.note_tried(&trial.slot);
                     }
                     self.in_slots
                         .retain(|it| slot_of(it).is_some_and(|it| briefing.slots.kept.contains(&it)));
@@ -314,8 +315,10 @@ impl Upgrader {
             slot_of(newest).filter(|slot| history.is_displaced(slot) && node.has_built(newest))
         });
         let slots = &launcher.briefing.slots;
-        due.filter(|slot| slots.attempts_on(slot).is_none() && !slots.kept.contains(slot))
-            .find(|_| self.may_switch(now, node) && slots.set_aside.is_empty() && !self.is_looking_back())
+        due.filter(|slot| {
+            !slots.attempts_on(slot).is_some_and(Attempts::are_used_up) && !slots.kept.contains(slot)
+        })
+        .find(|_| self.may_switch(now, node) && slots.set_aside.is_empty() && !self.is_looking_back())
     }
 
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without

@@ -113,6 +113,15 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
     assert_eq!(harbour.read("auk/has"), "1\n");
 }
 
+/// A daemon outlives its killed launcher by a moment, and `recover` fails for as long as that holds the data folder.
+fn restart(harbour: &mut Harbour, signal: Signal) {
+    harbour.stop("auk", signal);
+    harbour.wait_until("the daemon is gone", || {
+        harbour.run("recover --config auk/driftnet.toml").status.success()
+    });
+    harbour.start_with("auk", launcher());
+}
+
 fn taken_down_by_activate(own: &str) -> Harbour {
     ended_in_activate(own, Signal::KILL)
 }
@@ -131,8 +140,7 @@ fn ended_in_activate(own: &str, signal: Signal) -> Harbour {
     harbour = set_aside(harbour);
     for loads in 1..=3 {
         harbour.wait_until("`activate` runs", || harbour.read("auk/fatal").len() == loads);
-        harbour.stop("auk", signal);
-        harbour.start_with("auk", launcher());
+        restart(&mut harbour, signal);
     }
     harbour
 }
@@ -183,8 +191,7 @@ fn an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_t
         harbour.wait_until("it has saved that the load ended", || {
             harbour.read("auk/data/detectors.json").contains(r#""unended": {}"#)
         });
-        harbour.stop("auk", Signal::KILL);
-        harbour.start_with("auk", launcher());
+        restart(&mut harbour, Signal::KILL);
     }
     harbour.wait_on("auk", "default", 1);
     assert!(harbour.read("auk/by") == "own\n", "it started that detector again");
