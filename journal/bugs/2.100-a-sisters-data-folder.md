@@ -12,8 +12,23 @@
 
 **Not taken.** To check every mark at every start would send boats back when a rotation or forgetting removes an old stage.
 
-**Tests.** `a_sisters_data_folder_does_not_put_a_boat_in_her_stage`, `a_sisters_data_folder_does_not_pass_a_boats_own_check` and `a_sisters_data_folder_does_not_end_a_hold`.
+**Her tracks.** The boat still took any track that the sister had run for one of its own, and loaded its version 1. The store now
+takes back every mark and offer of a track that the boat's labels rule out, and removes that track's `current`. A boat that
+really ran the track before it lost the label still minds it, by its own record in the second place.
 
-**Cost.** One small read at each start, and such a boat starts on the factory model.
+**A sister on 0.2.0.** That version writes no name, so her folder looks like the boat's own on the day of its upgrade. The signed
+stages can still tell: in a folder with no name, a version loses its mark if it has stages and none includes this boat.
 
-**What is left.** By the code, the boat still minds a track that its sister ran, and so loads that track's version 1. A folder on which only 0.2.0 has run names no boat, and is still believed: `nor_does_a_folder_that_names_no_boat_put_it_in_her_stage` is expected to fail. The packaged `guard` and `recover` of 0.2.0 believe any folder until the new daemon has opened it.
+**Tests.** `a_sisters_data_folder_does_not_put_a_boat_in_her_stage`, `a_sisters_data_folder_does_not_pass_a_boats_own_check`,
+`a_sisters_data_folder_does_not_end_a_hold`, `a_sisters_data_folder_does_not_bring_her_track` and
+`nor_does_a_folder_that_names_no_boat_put_it_in_her_stage`.
+
+**Cost.** One small read at each start, and a boat with a named sister's folder starts on the factory model. A boat that upgrades
+from 0.2.0 goes back one version if a rotation has voided its stage and kept a narrower one.
+
+**What is left.** A folder with no name is believed about a version that is staged for both boats. So it passes the boat's `check`
+and its hold, and can bring a track. Nothing that the store reads sets it apart from the boat's own folder, in which the boat passed that
+`check`, or has since lost the label: the records keep only a label's latest members. To distrust it would send every boat to its factory model at
+the upgrade. A name in the second place alone is no proof either, since a full disk or one lost file leaves just that.
+`nor_does_such_a_folder_pass_its_check` is expected to fail. The packaged `guard` and `recover` of 0.2.0 believe any folder until
+the new daemon has opened it.

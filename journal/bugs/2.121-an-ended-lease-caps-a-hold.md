@@ -5,8 +5,19 @@
 **How it showed.** An old `data/` had a hold of the crew's, and the second place was slow to say that it had ended. Shore's later hold
 then kept the boat on the factory model.
 
-**Cause.** The first lease's version stayed when a later lease replaced it.
+**Cause.** There were two. The first lease's version stayed when a later lease replaced it. And shore repeats a hold in its lists,
+so a boat that had lost the order could hear it again before the second place answered. It took that for a new hold, which begins
+on the version that runs, and so overrules the second place's.
 
-**Fix.** The version goes with its lease.
+**A fix that fell short.** Only the first cause was mended at first. The check then passed or failed by which came first, shore's list or the
+second place. In a failing run the boat loaded version 1 after 2.5 s and heard the hold after 3.5 s, a second before the place answered.
 
-**Test.** `a_lease_that_turns_out_to_have_ended_names_no_version`.
+**Fix.** The version goes with its lease, and shore's hold is then saved again. A boat takes no order to hold while it awaits its
+second place. No move forward begins in that time, so the wait puts no model at risk.
+
+**Tests.** `a_lease_that_turns_out_to_have_ended_names_no_version`,
+`a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_version` and
+`a_second_place_that_never_answers_only_delays_a_hold`.
+
+**Cost.** A boat whose second place hangs confirms a hold a minute after its start at the earliest. After that minute it goes by
+what it knows, so a place that is slower still can leave it held on the older version.

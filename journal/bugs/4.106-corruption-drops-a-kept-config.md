@@ -8,8 +8,10 @@
 
 **Fix.** The config was sound when this run read it. So the daemon keeps it, and answers that the fallback could not be run, until the file is repaired. A restart takes the second place's copy.
 
-**Test.** `a_config_stays_in_force_while_its_file_is_repaired`.
+**Programs.** The daemon cannot stay on a damaged program, since the kernel reads its pages as they are needed. It falls back, but now remembers that the slot had passed its trial. Once any station or an import has repaired the program, the boat [returns to it](4.109-past-the-last-good-config.md) with no word from shore.
 
-**Cost.** Until the repair, `status` shows no version running on that track.
+**Tests.** `a_config_stays_in_force_while_its_file_is_repaired` and `a_boat_returns_to_its_repaired_program_without_shore`.
 
-**What is left.** A program that is damaged beyond its delta is still forgotten, and needs a new trial with shore. The daemon cannot stay on it, since the kernel reads its pages as they are needed. No fix was tried, and it has no test.
+**What is left.** Until the repair the boat runs its older program, although the second place has a sound copy. `a_damaged_program_runs_on_from_the_second_place` is expected to fail.
+
+**An attempt that failed.** The daemon asked for a trial of the same slot, and the launcher did start the second place's copy. But the node verifies only the data folder's, found it damaged at once, and fell back again 3 s after the start. A daemon that ignored this would run a file that nothing scrubs, and could not tell whether the launcher had given it the sound copy.

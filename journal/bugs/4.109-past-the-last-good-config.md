@@ -2,12 +2,16 @@
 
 **Found by** an independent check of boats and upgrades.
 
-This bug is open, and no fix has been tried.
-
 **Seen.** Configs 2 to 5 had passed. A boat out of shore's range heard the rollbacks of 5, 4 and 3 together, and went to its own file. So did one that left config 3 for its crashes, after the launcher had dropped 2.
 
-**Cause.** The launcher remembers two slots. The daemon asks for the return to an older one only as it hears a rollback, and only if that release is built at that moment.
+**Cause.** The launcher remembers two slots. The daemon asked for the return to an older one only as it heard a rollback, and only if that release was built at that moment.
 
-**What would mend it.** To ask whenever a live release that passed its trial is built, and is newer than the one that runs. That must not undo a look back, nor drop a slot that is set aside, as any trial does now.
+**Fix.** The daemon remembers a dropped slot for as long as it knows the release. It asks for the return whenever that release is built, and is the newest that the boat may run. A hold, a look back or a slot that is set aside puts that off. The right to return ends once the slot is kept, or has used up its attempts.
 
-**Expected to fail.** `three_rollbacks_at_once_lead_to_the_config_before_them`.
+**Two attempts that failed.** The first waited for the node to call for `check`. The node makes no move forward before it has heard a station, so a lone boat stayed on its own file, which may be what keeps it from hearing any. The second allowed one attempt, and a stall of 20 s on a loaded computer used that up.
+
+**Test.** `three_rollbacks_at_once_lead_to_the_config_before_them`.
+
+**Cost.** The boat runs its own file for about 20 s on the way.
+
+**What is left.** A boat that has set its only slot aside for crashes still runs its own file. A trial is the daemon's only way to give the launcher a slot, and any trial makes the launcher drop what is set aside. Three power cuts would then cost a boat its newest config until it hears shore, whereas today it tries that config again after two minutes. A mend needs a new message to the launcher, which a release by radio cannot replace. `crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped` is expected to fail.

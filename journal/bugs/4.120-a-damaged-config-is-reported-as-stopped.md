@@ -6,6 +6,10 @@
 
 **Cause.** The fix of [4.106](4.106-corruption-drops-a-kept-config.md) refuses the fallback, which the node takes for a track with nothing to run.
 
-**Why that fix stays.** The old bug left the boat deaf. No mend has landed.
+**Fix.** A config is read whole as it loads. So once it has loaded in this run, damage to its file no longer makes it unfit, and
+the node only repairs the file. The node asks for no fallback, and the boat goes on reporting the config that is in force.
 
-**Test.** `a_config_that_awaits_its_repair_is_not_said_to_be_stopped` is expected to fail.
+**Test.** `a_config_that_awaits_its_repair_is_not_said_to_be_stopped`.
+
+**Cost.** None. A boat that starts again before the repair runs the second place's copy, but cannot verify its own, and so still reports no version on
+that track until the repair.

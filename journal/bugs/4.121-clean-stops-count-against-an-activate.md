@@ -6,6 +6,8 @@
 
 **Cause.** The count of [4.51](4.51-a-configs-command-takes-the-boat-down.md) is not taken back when a run ends in order.
 
-**Why that fix stays.** The old bug stranded the boat. No mend has landed.
+**Fix.** A run that ends in order clears the count of each track that it has loaded, as it does the launcher's own count.
 
-**Test.** `clean_stops_do_not_count_against_an_inherited_activate` is expected to fail.
+**Test.** `clean_stops_do_not_count_against_an_inherited_activate`.
+
+**Cost.** Such an end waits up to a second for the save. An `activate` that shuts the computer down in order is not counted.

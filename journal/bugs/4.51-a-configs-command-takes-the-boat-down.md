@@ -15,7 +15,9 @@ That left an `activate` which takes the boat down. If the boat's own file had no
 | Has an `activate` of its own | It runs the inherited `stop` once, and then uses its own commands. Those may control nothing, so without that `stop` they could confirm a revert that never happened. |
 | Has none | It puts `activate` off for two minutes after each start, and twice as long after each further failure. Meanwhile it relays, reports, runs `stop` if need be, and can try another config. |
 
-**Not taken.** To count short runs would also catch a detector that takes the boat down after `activate` has returned. But so would a bad battery, and the boat would then lose its only working commands. That case stays open, with no test of its own.
+**What is left.** A detector that takes the boat down after `activate` has returned is started again each time, until its config is rolled back. `an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_too` is expected to fail.
+
+**An attempt that failed.** We kept the count after the load had ended, so that every short run counted. A real boat with sound inherited commands then had its power cut three times, 10 s after each load. Its first three starts loaded the model in 2 to 3 s, and the fourth had loaded none after 150 s. The boat cannot tell a bad battery from such a detector, and the battery is the likelier.
 
 **Tests.** `a_config_that_is_set_aside_runs_no_health_and_no_command_once_it_is_rolled_back`, `an_inherited_activate_that_takes_the_boat_down_gives_way_to_the_boats_own` and `or_waits_until_the_boat_has_taken_a_better_config`.
 
