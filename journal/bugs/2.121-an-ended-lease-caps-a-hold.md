@@ -19,5 +19,8 @@ second place. No move forward begins in that time, so the wait puts no model at 
 `a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_version` and
 `a_second_place_that_never_answers_only_delays_a_hold`.
 
-**Cost.** A boat whose second place hangs confirms a hold a minute after its start at the earliest. After that minute it goes by
-what it knows, so a place that is slower still can leave it held on the older version.
+**Cost.** A boat whose second place hangs confirms a hold a minute after its start at the earliest.
+
+**What is left.** After that minute the boat goes by what it knows, so a place that is slower still can leave it held on the older
+version. A longer wait would keep a boat with a dead second disk from ever confirming a hold, or moving forward.
+`and_so_does_one_whose_second_place_takes_minutes` is expected to fail.

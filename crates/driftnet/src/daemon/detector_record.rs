@@ -278,7 +278,7 @@ impl DetectorRecord {
         let state = &mut *self.state();
         let left = &mut state.entries.last_resort.get_mut(&track)?.left;
         let is_news = left.is_none();
-        let rolled_back = left.get_or_insert_with(|| LeftBehind::of(node, track)).to_take_off(node);
+        let rolled_back = left.get_or_insert_with(|| LeftBehind::of(node, track)).rolled_back(node);
         if is_news {
             state.save();
         }
@@ -298,7 +298,7 @@ impl DetectorRecord {
     pub fn finish(&self) {
         let mut state = self.state();
         let State { entries, noted, .. } = &mut *state;
-        let taken_back = entries.unended.extract_if(.., |track, _| noted.contains(track)).count();
+        let taken_back = noted.iter().filter_map(|track| entries.unended.remove(track)).count();
         let saving = (taken_back > 0).then(|| state.save()).flatten();
         drop(state);
         for answer in saving.iter().flat_map(|it| [&it.data, &it.second]) {

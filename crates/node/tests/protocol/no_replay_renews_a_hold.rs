@@ -261,8 +261,8 @@ fn a_lease_that_turns_out_to_have_ended_names_no_version() {
     }
 }
 
-#[test]
-fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_version() {
+/// What a held boat that has lost its order ends on, if its second place answers this long after shore has repeated that.
+fn held_on_with_a_second_place_late_by(seconds: u32) -> Option<u32> {
     let (mut boat, order) = (Aboard::on(2), list(1000, Some((1000, 36000))));
     hear(&mut boat.bench, &order);
     boat.pass(5, obeys);
@@ -270,10 +270,22 @@ fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_vers
     boat.bench = boat.bench.restart_awaiting_the_second_place();
     boat.pass_until(obeys, |boat| boat.says() == Some(1));
     hear(&mut boat.bench, &order);
-    boat.pass(5, obeys);
+    boat.pass(seconds, obeys);
     boat.bench.node.handle_remembered(boat.bench.now, second_place);
     offer_second(&mut boat);
-    assert_eq!(boat.has, Some(2));
+    boat.has
+}
+
+#[test]
+fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_version() {
+    assert_eq!(held_on_with_a_second_place_late_by(5), Some(2));
+}
+
+/// A known issue: journal/bugs/2.121-an-ended-lease-caps-a-hold.md.
+#[test]
+#[should_panic(expected = "it is held on the older version")]
+fn and_so_does_one_whose_second_place_takes_minutes() {
+    assert!(held_on_with_a_second_place_late_by(120) == Some(2), "it is held on the older version");
 }
 
 #[test]

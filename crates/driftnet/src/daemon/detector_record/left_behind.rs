@@ -37,7 +37,7 @@ impl LeftBehind {
     }
 
     /// `None` unless the detector must be rid of its model. Otherwise the rolled-back versions that are known by name.
-    pub fn to_take_off(&mut self, node: &Node) -> Option<Vec<Release>> {
+    pub fn rolled_back(&mut self, node: &Node) -> Option<Vec<Release>> {
         let trust = node.ledgers().trust();
         self.verified.take_if(|(epoch, _)| *epoch != trust.epoch());
         let verify = |bytes: &Vec<u8>| match trust.verify(bytes.clone().into()) {

@@ -237,6 +237,25 @@ fn a_config_that_awaits_its_repair_is_not_said_to_be_stopped() {
     harbour.wait_on("auk", CONFIG, 1);
 }
 
+/// A known issue: journal/bugs/4.120-a-damaged-config-is-reported-as-stopped.md.
+#[test]
+#[should_panic(expected = "it says that it has stopped")]
+fn nor_is_it_if_the_boat_restarts_before_the_repair() {
+    let mut harbour = having_kept(&[NO_COMMANDS]);
+    harbour.wait_until("the second place has a copy", || {
+        let mut kept = fs::read_dir(harbour.path("auk/second/kept")).into_iter().flatten().flatten();
+        kept.any(|it| it.path().is_dir() && it.path().with_extension("records").exists())
+    });
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.ruin("auk", &format!("{CONFIG}@2-"));
+    harbour.start_with("auk", launcher());
+    let has_stopped = || !harbour.events("auk", "nothing_to_run").is_empty();
+    harbour.wait_until("it says what it runs", || {
+        has_stopped() || harbour.status_on("auk", CONFIG)["running"] == 2
+    });
+    assert!(!has_stopped(), "it says that it has stopped");
+}
+
 /// The boat is alone, and has started again since its kept program was damaged beyond its delta.
 fn with_a_ruined_program() -> Harbour {
     let mut harbour = having_kept(&[]);
