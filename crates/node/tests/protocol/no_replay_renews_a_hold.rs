@@ -260,3 +260,41 @@ fn a_lease_that_turns_out_to_have_ended_names_no_version() {
         assert_eq!(boat.has, Some(2));
     }
 }
+
+/// What a held boat that has lost its order ends on, if its second place answers this long after shore has repeated that.
+fn held_on_with_a_second_place_late_by(seconds: u32) -> Option<u32> {
+    let (mut boat, order) = (Aboard::on(2), list(1000, Some((1000, 36000))));
+    hear(&mut boat.bench, &order);
+    boat.pass(5, obeys);
+    let (mut boat, second_place) = restarted_without_second(boat);
+    boat.bench = boat.bench.restart_awaiting_the_second_place();
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    hear(&mut boat.bench, &order);
+    boat.pass(seconds, obeys);
+    boat.bench.node.handle_remembered(boat.bench.now, second_place);
+    offer_second(&mut boat);
+    boat.has
+}
+
+#[test]
+fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_version() {
+    assert_eq!(held_on_with_a_second_place_late_by(5), Some(2));
+}
+
+/// A known issue: journal/bugs/2.121-an-ended-lease-caps-a-hold.md.
+#[test]
+#[should_panic(expected = "it is held on the older version")]
+fn and_so_does_one_whose_second_place_takes_minutes() {
+    assert!(held_on_with_a_second_place_late_by(120) == Some(2), "it is held on the older version");
+}
+
+#[test]
+fn a_second_place_that_never_answers_only_delays_a_hold() {
+    let mut boat = Aboard::on(1);
+    boat.bench = boat.bench.restart_awaiting_the_second_place();
+    hear(&mut boat.bench, &list(1000, Some((1000, 36000))));
+    boat.deliver(2);
+    boat.pass(120, obeys);
+    assert_eq!(boat.has, Some(1));
+    assert_eq!(confirmed(&mut boat.bench, &Lane::ALL), Some(1000));
+}
