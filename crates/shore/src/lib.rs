@@ -44,7 +44,7 @@ pub use self::{
         Rollout, Shown, Staging, TokenHash, Watch, rollback,
     },
     reports::Heard,
-    shore::{Listed, Patience, Shore, notes_of_restore},
+    shore::{Bookmark, Listed, Patience, Shore, notes_of_restore},
     station::Station,
     view::{BoatLog, BoatView, Event, FleetView, HeldBack, HoldOrder, HoldView, ShoreView, TrialView},
 };

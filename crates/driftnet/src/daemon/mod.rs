@@ -78,7 +78,7 @@ use crate::{
     last_config::{self, NoData},
     notify, own_tracks,
     probe::{Listener, ProbeKey},
-    replica::{Replicas, last_second::Note},
+    replica::{Replicas, bookmark::Keeper, last_second::Note},
     sockets::Sockets,
     supervisor, timed,
     unsaved::Unsaved,
@@ -189,6 +189,7 @@ fn start(
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
+    let bookmark = (role == Role::Shore).then(|| Keeper::start(config, &charter, &mut node)).transpose()?;
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
     let station = ProtocolLoop {
         handover: None,
@@ -207,6 +208,7 @@ fn start(
         boat_logs,
         probes,
         awaits_second,
+        bookmark,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
     };
     tracing::info!(event = "started", name, number = id.0);

@@ -26,7 +26,7 @@ use super::{
     watchdog::SystemdWatchdog,
     workers::Workers,
 };
-use crate::{own_tracks::kind_of, probe::Listener, unsaved::Unsaved};
+use crate::{own_tracks::kind_of, probe::Listener, replica::bookmark, unsaved::Unsaved};
 
 /// One turn of the loop reads at most this many datagrams, so that neither slow reviews nor a flood can shut out the
 /// other.
@@ -54,6 +54,8 @@ pub struct ProtocolLoop {
     pub awaits_second: bool,
     /// At shore, until it has [begun to note](crate::replica::last_second::Note::follow) which second place it uses.
     pub note_second: Option<Sender<()>>,
+    /// Only at shore.
+    pub bookmark: Option<bookmark::Keeper>,
 }
 
 impl ProtocolLoop {
@@ -65,6 +67,7 @@ impl ProtocolLoop {
         while !self.node.may_end() {
             watchdog.feed();
             self.operator.share_tokens(&self.node);
+            self.bookmark.iter_mut().for_each(|keeper| keeper.follow(&self.node));
             if let Some(begin) =
                 self.note_second.take_if(|_| !self.awaits_second && self.node.has_saved_all())
             {
@@ -87,6 +90,7 @@ impl ProtocolLoop {
             }
             self.operator.answer_questions(&mut self.node, self.udp.traffic, self.clock.now());
         }
+        self.bookmark.into_iter().for_each(|keeper| keeper.finish(&self.node));
         self.tracks.finish();
         Ok(())
     }

@@ -10,6 +10,7 @@
 //! | The deadline for `stop` | A [`Mirror`] | The earliest counts. |
 //! | The config | [`Replica::keep`] | The operator's file counts, unless it cannot be used. |
 
+pub mod bookmark;
 pub mod boot_clock;
 mod id;
 pub mod last_second;

@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    os::unix::fs::{DirEntryExt, MetadataExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -20,8 +21,8 @@ const FILE: &str = "places.json";
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Spot {
     folder: PathBuf,
-    /// The nearest mount point at or above the folder.
-    mount: PathBuf,
+    /// The nearest mount point of a disk, at or above the folder.
+    disk: PathBuf,
     /// When the folder was made, which no copy keeps. `None` if it is missing, or its filesystem does not say.
     born: Option<SystemTime>,
 }
@@ -42,7 +43,12 @@ impl Spot {
         };
         Self {
             folder: folder.into(),
-            mount: folder.ancestors().find(is_mount).unwrap_or("/".as_ref()).into(),
+            disk: folder
+                .ancestors()
+                .filter(is_mount)
+                .find(|it| !covers_itself(it))
+                .unwrap_or("/".as_ref())
+                .into(),
             born: fs::metadata(folder).and_then(|it| it.created()).ok(),
         }
     }
@@ -95,13 +101,23 @@ impl Whereabouts {
 
     /// What was noted of each place whose disk is not mounted.
     fn unmounted(&self) -> [Option<&Spot>; 2] {
-        [0, 1].map(|at| self.noted(at).filter(|noted| !self.found[at].mount.starts_with(&noted.mount)))
+        [0, 1].map(|at| self.noted(at).filter(|noted| !self.found[at].disk.starts_with(&noted.disk)))
     }
 
     /// Nothing is known of a place that the config has since moved.
     fn noted(&self, at: usize) -> Option<&Spot> {
         Some(&self.noted.as_ref()?[at]).filter(|noted| noted.folder == self.found[at].folder)
     }
+}
+
+/// Whether the folder is mounted on itself, as a sandbox does to make it writable. A listing shows what lies underneath.
+fn covers_itself(mount: &Path) -> bool {
+    let check = || {
+        let (parent, top) = (mount.parent()?, fs::metadata(mount).ok()?);
+        let below = fs::read_dir(parent).ok()?.flatten().find(|it| it.path() == mount)?;
+        Some((fs::metadata(parent).ok()?.dev(), below.ino()) == (top.dev(), top.ino()))
+    };
+    check() == Some(true)
 }
 
 /// Where the path leads, even if that is on a disk which is not there.

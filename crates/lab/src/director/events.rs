@@ -184,6 +184,10 @@ impl Director<'_> {
                 );
                 return Ok(());
             }
+            Action::ResumeRollout { version, .. } => {
+                let given = self.give(index, fleet)?;
+                return fleet.resume_rollout(given, version);
+            }
             Action::Rollback { version, ref via } => {
                 let via = via.as_ref().map_or(vec![self.first_shore()], |via| self.select(index, via, fleet));
                 return self.rollback(now, version, &via, fleet);

@@ -236,6 +236,11 @@ impl Fleet for Processes<'_> {
             .follow(given, self.operator.rollout(given.via, self.scenario.track_of(version), version, &plan)?)
     }
 
+    fn resume_rollout(&mut self, given: Given, version: Version) -> Result<()> {
+        self.await_ready(given.via)?;
+        self.orders.follow(given, self.operator.resume(given.via, self.scenario.track_of(version), version)?)
+    }
+
     fn rollback(&mut self, version: Version, via: Station) -> Result<()> {
         self.await_ready(via)?;
         // A shore knows every release. If none is up, the operator must go by what the boat knows.

@@ -307,6 +307,10 @@ impl<'a> Operator<'a> {
         self.order(via, line + &track.flag(), plan.watch.step_back)
     }
 
+    pub fn resume(&self, via: Station, track: TrackName, version: Version) -> Result<Child> {
+        self.order(via, format!("rollout {version} resume{}", track.flag()), false)
+    }
+
     /// No argument in `line` has a space in it.
     fn order(&self, via: Station, line: String, step_back: bool) -> Result<Child> {
         let arguments: Vec<_> = line.split(' ').chain(step_back.then_some("--step-back")).collect();

@@ -55,6 +55,10 @@ pub enum Action {
         #[serde(default)]
         may_be_refused: bool,
     },
+    ResumeRollout {
+        version: Version,
+        via: Option<Boats>,
+    },
     Stage {
         version: Version,
         percent: f64,
@@ -246,7 +250,9 @@ impl Action {
             Self::Publish(Publish { via, may_be_refused, .. })
             | Self::Rollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
-            Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
+            Self::Hold { via, .. } | Self::Logs { via, .. } | Self::ResumeRollout { via, .. } => {
+                Some((via.as_ref(), false))
+            }
             _ => None,
         }
     }
@@ -256,6 +262,7 @@ impl Action {
         match self {
             Self::Publish(_)
             | Self::Rollout { .. }
+            | Self::ResumeRollout { .. }
             | Self::Stage { .. }
             | Self::Rollback { .. }
             | Self::Rotate {} => None,

@@ -309,6 +309,12 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn resume_rollout(&mut self, given: Given, version: u32) -> Result<()> {
+        let order = Errand::Order(self.world.track_of(version), Order::Resume(Version(version)));
+        self.disturb(given.via).0.errands.add(order, Some(given));
+        Ok(())
+    }
+
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
         let bundle =
             self.signer.rollback(self.world.track_of(version), Version(version), self.world.chart.id(via))?;

@@ -233,3 +233,83 @@ fn a_start_reads_only_the_end_of_the_shared_log() {
     coast.start(EAST, Reach::All);
     assert!(coast.log.batches_read < 1100, "it read what is archived");
 }
+
+/// Every shore refuses the token from now on, through a restart too, until the operator confirms it.
+fn assert_the_token_is_suspended(coast: &mut ThreeShores) {
+    for run in 0..2 {
+        for second in 0..90 {
+            coast.wait(1);
+            assert_eq!(accepting(coast, "leaked"), [0; 0], "a revoked token works at {second} s of run {run}");
+        }
+        assert!(ALL.iter().all(|&shore| coast.view(shore).alerts.contains(&Alert::TokensSuspended)));
+        ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    }
+    coast.order(EAST, make("ana", "new"));
+    coast.wait(10);
+    assert_eq!(accepting(coast, "new"), ALL);
+    coast.order(WEST, Order::ConfirmTokens);
+    coast.wait(3);
+    assert_eq!(accepting(coast, "leaked"), ALL);
+}
+
+#[test]
+fn a_restore_suspends_the_tokens_of_a_later_term_that_it_never_knew() {
+    for later_entries in [0, 1050] {
+        let mut coast = ThreeShores::new();
+        let backup = coast.shores[FIRST].notes();
+        let restore = |coast: &mut ThreeShores, name| {
+            ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+            [FIRST, WEST].into_iter().for_each(|shore| coast.shores[shore].lose_disk());
+            coast.shores[FIRST].add_notes([backup.clone(), notes_of_restore(&backup, 0, name).0].concat());
+            coast.log = SharedLog::default();
+            ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+        };
+        restore(&mut coast, 9);
+        coast.wait(30);
+        coast.order(FIRST, make("ci", "leaked"));
+        (0..later_entries).for_each(|_| coast.order(FIRST, hold(0)));
+        coast.wait(30);
+        assert_eq!(accepting(&coast, "leaked"), ALL);
+        coast.set_reach(EAST, Reach::Off);
+        coast.order(FIRST, revoke("ci"));
+        restore(&mut coast, 7);
+        assert_the_token_is_suspended(&mut coast);
+    }
+}
+
+/// The replacement's restore gets its place in a log that the first shore has filled from long ago.
+fn after_a_restore_that_is_placed_too_early() -> ThreeShores {
+    let mut coast = ThreeShores::new();
+    coast.order(FIRST, hold(0));
+    coast.set_reach(FIRST, Reach::Off);
+    (0..20).for_each(|_| coast.order(WEST, hold(0)));
+    coast.order(WEST, make("ci", "leaked"));
+    coast.order(WEST, Order::Begin(NEW, Plan::default()));
+    coast.wait(3);
+    coast.set_reach(EAST, Reach::Off);
+    coast.order(WEST, revoke("ci"));
+    coast.order(WEST, Order::Pause(NEW));
+    coast.set_reach(WEST, Reach::Off);
+    coast.shores[WEST].lose_disk();
+    coast.log = SharedLog::default();
+    for shore in ALL {
+        coast.start(shore, Reach::All);
+        coast.wait(5);
+    }
+    coast
+}
+
+#[test]
+fn and_those_that_a_shore_merges_after_it() {
+    assert_the_token_is_suspended(&mut after_a_restore_that_is_placed_too_early());
+}
+
+#[test]
+fn and_it_pauses_a_rollout_that_a_shore_merges_after_it() {
+    let mut coast = after_a_restore_that_is_placed_too_early();
+    coast.wait(30);
+    assert_eq!(ALL.map(|shore| coast.view(shore).rollout.unwrap().paused), [true; 3]);
+    coast.order(EAST, Order::Resume(NEW));
+    coast.wait(3);
+    assert_eq!(ALL.map(|shore| coast.view(shore).rollout.unwrap().paused), [false; 3]);
+}

@@ -5,7 +5,9 @@ use driftnet_node::{
     wire::{Digest, Message},
 };
 use driftnet_release::{TrackName, Version};
-use driftnet_shore::{Alert, AuditAction, Order, Patience, Plan, Trouble, Unproven, notes_of_restore};
+use driftnet_shore::{
+    Alert, AuditAction, Bookmark, Order, Patience, Plan, Trouble, Unproven, notes_of_restore,
+};
 
 use crate::{
     shore_alone::{
@@ -195,19 +197,37 @@ fn shores_that_were_replaced_or_restored_cannot_speak_for_what_the_lost_ones_kne
     }
 }
 
-/// A known limit: with no entry that was shared, its refill looks like the first filling.
+#[test]
+fn even_if_the_first_shore_has_been_off_since_the_fleet_grew() {
+    refill_from_a_stale_first_shore(|first| first.node.bookmark().unwrap());
+}
+
+/// A known limit: 0.2.0 leaves no bookmark and marks no entry as shared, so the refill looks like the first filling.
 #[test]
 #[should_panic(expected = "it passes for current")]
-fn even_if_the_first_shore_has_been_off_since_the_fleet_grew() {
+fn or_since_it_last_ran_0_2_0() {
+    refill_from_a_stale_first_shore(|_| Bookmark::default());
+}
+
+fn resume(coast: &mut ThreeShores, shore: usize, bookmark: Bookmark) {
+    coast.start(shore, Reach::Nothing);
+    coast.shores[shore].node.resume_from(bookmark);
+    coast.set_reach(shore, Reach::All);
+}
+
+fn refill_from_a_stale_first_shore(bookmark_of: fn(&ShoreAlone) -> Bookmark) {
     let mut coast = ThreeShores::new();
+    let bookmark = bookmark_of(&coast.shores[FIRST]);
     coast.set_reach(FIRST, Reach::Off);
     coast.order(WEST, hold(600));
     stop_all(&mut coast);
     coast.log = SharedLog::default();
     [WEST, EAST].into_iter().for_each(|shore| coast.shores[shore].lose_disk());
-    ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    resume(&mut coast, FIRST, bookmark);
+    [WEST, EAST].into_iter().for_each(|shore| coast.start(shore, Reach::All));
     coast.wait(20);
-    assert!(coast.view(FIRST).may_be_old.is_some(), "it passes for current");
+    assert!(ALL.iter().all(|&shore| coast.view(shore).may_be_old.is_some()), "it passes for current");
+    assert_the_boats_end_the_doubt(&mut coast);
 }
 
 #[test]
@@ -321,4 +341,79 @@ fn a_pause_in_the_same_second_refuses_a_promotion_that_waits_behind_another() {
     shore.signer.mood = Mood::Signs;
     shore.wait(10);
     assert_eq!(shore.percent(), 3.0, "a stage followed the pause");
+}
+
+#[test]
+fn a_restore_from_before_the_fleet_grew_ends_no_later_doubt() {
+    let (mut coast, mut lone) = (ThreeShores::new(), restored());
+    assert_eq!(lone.order(Order::Vouch), Some(Ok(())));
+    stop_all(&mut coast);
+    coast.shores[EAST].add_notes(lone.notes());
+    coast.log = SharedLog::default();
+    coast.start(EAST, Reach::All);
+    coast.wait(20);
+    assert!(matches!(coast.view(EAST).may_be_old, Some(Unproven::Unmerged { .. })));
+}
+
+/// A follower on 0.2.0 writes to the log only if it has news.
+#[test]
+fn a_shore_that_never_wrote_is_restored_with_no_trace_in_a_log_that_is_whole() {
+    for began_as_three in [true, false] {
+        let mut coast = ThreeShores::new();
+        stop_all(&mut coast);
+        coast.log = SharedLog::default();
+        coast.shores.iter_mut().filter(|_| began_as_three).for_each(ShoreAlone::lose_disk);
+        [FIRST, WEST].into_iter().for_each(|shore| coast.start(shore, Reach::All));
+        coast.wait(20);
+        coast.order(FIRST, hold(600));
+        let backup = coast.shores[FIRST].notes();
+        coast.shores[EAST].add_notes(backup);
+        mark_restored(&mut coast.shores[EAST]);
+        coast.start(EAST, Reach::All);
+        coast.wait(20);
+        assert!(ALL.iter().all(|&shore| !tells_of_a_restore(&coast, shore)), "the restore stands");
+    }
+}
+
+#[test]
+fn an_entry_that_was_only_merged_into_a_log_does_not_show_that_it_is_whole() {
+    let mut coast = ThreeShores::new();
+    coast.set_reach(FIRST, Reach::Off);
+    coast.order(WEST, hold(600));
+    coast.wait(3);
+    stop_all(&mut coast);
+    coast.log = SharedLog::default();
+    mark_restored(&mut coast.shores[EAST]);
+    for shore in ALL {
+        coast.start(shore, Reach::All);
+        coast.wait(20);
+    }
+    assert!(tells_of_a_restore(&coast, FIRST));
+}
+
+fn tells_of_a_restore(coast: &ThreeShores, shore: usize) -> bool {
+    coast.view(shore).audit.iter().any(|it| it.action == AuditAction::Restored)
+}
+
+#[test]
+fn one_of_several_that_is_put_back_counts_as_restored_only_if_the_log_is_lost_too() {
+    for is_log_lost in [false, true] {
+        let mut coast = ThreeShores::new();
+        coast.order(FIRST, Order::Begin(NEW, Plan::default()));
+        coast.wait(3);
+        let old = coast.shores[WEST].notes();
+        [FIRST, EAST].into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+        coast.order(WEST, hold(600));
+        let bookmark = coast.shores[WEST].node.bookmark().unwrap();
+        coast.shores[WEST].lose_disk();
+        coast.shores[WEST].add_notes(old);
+        is_log_lost.then(|| coast.log = SharedLog::default());
+        resume(&mut coast, WEST, bookmark);
+        [FIRST, EAST].into_iter().for_each(|shore| coast.start(shore, Reach::All));
+        coast.wait(20);
+        for shore in ALL {
+            assert_eq!(tells_of_a_restore(&coast, shore), is_log_lost);
+            assert_eq!(coast.view(shore).rollout.unwrap().paused, is_log_lost);
+        }
+    }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, Runners, Sharing, State, Term};
+use super::{EntryId, Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -60,6 +60,10 @@ pub struct Basis {
     /// With a restore: the tokens that were made before it await the operator's word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) suspends_tokens: bool,
+    /// With an entry that a restore must overrule: the restores that its writer knew. Its place in the log cannot tell,
+    /// since a restored shore does not know how far the log had come.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) restores: Option<BTreeSet<EntryId>>,
     /// From this entry on, the beginning of a rollout ends no pause. Under 0.2.0 it did.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) keeps_pause: bool,
@@ -214,6 +218,14 @@ pub enum Ending {
     SecondShore,
 }
 
+impl AuditAction {
+    /// Whether the entry can undo what a restore does.
+    pub(crate) fn can_undo_a_restore(&self) -> bool {
+        use AuditAction::*;
+        matches!(self, Began(_) | Resumed | Heading(_) | CaughtUp | TokenMade { .. } | TokensConfirmed { .. })
+    }
+}
+
 impl Entry {
     /// The entry has no position until a log gives it one.
     pub fn new(unix_s: u64, version: Version, action: AuditAction) -> Self {
@@ -239,6 +251,11 @@ impl Entry {
                 self.action,
                 Amended { .. } | Declared { .. } | Restored | CaughtUp | Rejoined | Unreadable { .. }
             )
+    }
+
+    /// Whether this is a restore, and not one of 0.2.0.
+    pub(crate) fn suspends_tokens(&self) -> bool {
+        self.action == AuditAction::Restored && self.basis.suspends_tokens
     }
 
     pub(crate) fn position(&self) -> Position {

@@ -13,7 +13,7 @@ use super::{AuditAction, Entry, Position};
 use crate::findings::{Alert, Verdict};
 
 /// Names both an entry that was written ahead, and its copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct EntryId(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,10 +49,15 @@ impl Entry {
     }
 
     pub(crate) fn id(&self) -> Option<EntryId> {
-        Some(match self.basis.sharing? {
-            Sharing::Ahead { .. } => EntryId(Hash::of(&self.basis.note).short()),
-            Sharing::Placed { id, .. } => id,
-        })
+        self.basis.sharing.map(|_| self.name())
+    }
+
+    /// Any entry's ID, shared or not.
+    pub(super) fn name(&self) -> EntryId {
+        match self.basis.sharing {
+            Some(Sharing::Placed { id, .. }) => id,
+            _ => EntryId(Hash::of(&self.basis.note).short()),
+        }
     }
 
     pub(super) fn is_copy_of(&self, original: EntryId) -> bool {

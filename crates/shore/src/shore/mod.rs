@@ -41,7 +41,11 @@ use self::{
     rollout::Judging,
     tracks::OtherTracks,
 };
-pub use self::{cluster::Patience, desk::Listed, recovery::notes_of_restore};
+pub use self::{
+    cluster::Patience,
+    desk::Listed,
+    recovery::{Bookmark, notes_of_restore},
+};
 use crate::{
     backhaul::Backhaul,
     delivery::Tracker,

@@ -18,7 +18,7 @@ use crate::{
     keys::{Credentials, SigningRequest},
     log::Token,
     orders::{Caller, Order, Refusal, TokenHash},
-    shore::{Patience, Shore},
+    shore::{Bookmark, Patience, Shore},
     view::{BoatLog, Event, FleetView},
 };
 
@@ -42,6 +42,18 @@ impl Station {
             None => Self::Boat(Boat { node: Node::new(settings, contents, now), backhaul: None }.into()),
             Some(credentials) => Self::Shore(Shore::new(settings, credentials, contents, now, unix_s).into()),
         }
+    }
+
+    /// Call before all else, with the last [bookmark](Self::bookmark) of the run before.
+    pub fn resume_from(&mut self, bookmark: Bookmark) {
+        if let Self::Shore(shore) = self {
+            shore.resume_from(bookmark);
+        }
+    }
+
+    /// What shore's driver is to keep outside both places, if it may replace the last one now.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        if let Self::Shore(shore) = self { shore.bookmark() } else { None }
     }
 
     /// Call whenever the wall clock may have been set.

@@ -165,6 +165,7 @@ impl ShoreAlone {
     pub fn lose_disk(&mut self) {
         self.disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*self.disk, &FLEET.trust, &FLEET.factory.model).unwrap();
+        self.store = Store::open(self.disk.clone(), Arc::new(Direct)).unwrap().0;
     }
 
     pub fn restart(&mut self) {

@@ -33,11 +33,12 @@ impl Branch {
 }
 
 impl Branches {
-    pub(super) fn apply(&mut self, entry: &Entry) {
+    /// An entry `is_blind` if its writer did not know of some restore.
+    pub(super) fn apply(&mut self, entry: &Entry, is_blind: bool) {
         let branch = self.branch_of(entry);
         match entry.action {
             AuditAction::Restored => branch.is_behind = true,
-            AuditAction::CaughtUp => *branch = Branch::default(),
+            AuditAction::CaughtUp if !is_blind => *branch = Branch::default(),
             AuditAction::RolledBack { by: Author::Operator } if branch.is_behind => {
                 branch.rollbacks_on(entry.track).insert(entry.version, false);
             }

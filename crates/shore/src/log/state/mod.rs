@@ -28,7 +28,7 @@ use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
 pub use self::{releases::PastRollback, tokens::Token};
-use super::{AuditAction, Author, Changes, Ending, Entry, OrderLog, Position, Revision};
+use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
     findings::WithoutFallback,
@@ -62,6 +62,9 @@ pub(crate) struct State {
     /// Tokens hold for every track.
     #[serde(skip_serializing_if = "Tokens::is_unused")]
     pub tokens: Tokens,
+    /// Every restore in the log. Each overrules whatever was written without knowing of it, wherever that stands.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub restores: BTreeSet<EntryId>,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -106,7 +109,10 @@ impl State {
             self.take_in(snapshot, entry.position());
         }
         self.applied += 1;
-        self.branches.apply(entry);
+        self.restores.extend(entry.suspends_tokens().then(|| entry.name()));
+        // An entry of 0.2.0 does not say what its writer knew.
+        let is_blind = entry.basis.restores.as_ref().map(|known| !self.restores.is_subset(known));
+        self.branches.apply(entry, is_blind == Some(true));
         if entry.is_outdated() || self.repeats_an_amendment(entry) {
             return;
         }
@@ -114,7 +120,7 @@ impl State {
             self.amendments = self.amendments.max(number);
         }
         self.instructions.apply(entry);
-        self.tokens.apply(entry);
+        self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
         }
@@ -128,6 +134,15 @@ impl State {
         }
         let tracks = self.tracks.iter_mut().filter(|(track, _)| entry.bears_on(**track));
         tracks.for_each(|(_, state)| state.apply_to_track(entry));
+        if is_blind == Some(true) {
+            self.steering.overrule(TrackName::DEFAULT, entry);
+            self.tracks.iter_mut().for_each(|(&track, state)| state.steering.overrule(track, entry));
+        }
+    }
+
+    /// Whether an entry from a time that has been archived still matters.
+    pub fn has_missed(&self, entry: &Entry) -> bool {
+        self.tokens.has_missed(entry) || entry.suspends_tokens() && !self.restores.contains(&entry.name())
     }
 
     /// Other shores may have heard an amendment and entered it before the shore that took it could. Its second entry must
@@ -213,7 +228,14 @@ impl State {
     /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
     fn take_in(&mut self, snapshot: &Self, at: Position) {
         let steering = self.steering.merged_with(&snapshot.steering);
-        let tokens = self.tokens.merged_with(&snapshot.tokens, at);
+        let restores = &self.restores | &snapshot.restores;
+        let mut tokens = self.tokens.merged_with(&snapshot.tokens, at);
+        // Only a side that knows of every restore can say that a token is not suspended.
+        let informed = [snapshot, &*self].map(|it| (it.restores == restores).then_some(&it.tokens.valid));
+        for (hash, token) in &mut tokens.valid {
+            let known = informed.iter().flatten().find_map(|valid| valid.get(hash));
+            token.is_suspended = known.is_none_or(|it| it.is_suspended);
+        }
         let merged = |&track: &TrackName| {
             (track, self.track(track).steering.merged_with(&snapshot.track(track).steering))
         };
@@ -222,7 +244,7 @@ impl State {
             *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
         }
         self.steering = steering;
-        self.tokens = tokens;
+        (self.tokens, self.restores) = (tokens, restores);
         for (track, steering) in of_tracks {
             self.tracks.entry(track).or_default().steering = steering;
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::settings::Settings;
@@ -98,6 +98,14 @@ impl Steering {
             AuditAction::Ended(_) if self.rollout_of(version).is_some() => self.end_rollout(),
             AuditAction::Amended { number, .. } => _ = self.next_amendment.get_or_insert(*number),
             _ => {}
+        }
+    }
+
+    /// Pauses this `track` again after an entry whose writer did not know of a restore, and so of what that may have lost.
+    pub(super) fn overrule(&mut self, track: TrackName, entry: &Entry) {
+        let is_a_start = matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed);
+        if is_a_start && entry.track == track || entry.basis.snapshot.is_some() {
+            self.flip(Switch { at: entry.position(), version: None, paused: true });
         }
     }
 

@@ -45,7 +45,8 @@ impl Tokens {
         *self == Self::default()
     }
 
-    pub(super) fn apply(&mut self, entry: &Entry) {
+    /// An entry `is_blind` unless its writer knew of every restore.
+    pub(super) fn apply(&mut self, entry: &Entry, is_blind: bool) {
         match &entry.action {
             AuditAction::TokenMade { name, role, hash } => {
                 let (name, made_by, at) = (name.clone(), entry.who.clone(), entry.position());
@@ -56,7 +57,7 @@ impl Tokens {
                         role: *role,
                         made_unix_s: entry.unix_s,
                         made_by,
-                        is_suspended: false,
+                        is_suspended: is_blind,
                         made_at: Some(at),
                     };
                     self.valid.insert(hash.clone(), token);
@@ -66,10 +67,10 @@ impl Tokens {
             AuditAction::TokenRevoked { name, hashes } => {
                 hashes.iter().chain(&self.named(name)).for_each(|hash| self.revoke(hash));
             }
-            AuditAction::Restored if entry.basis.suspends_tokens => {
+            AuditAction::Restored if entry.suspends_tokens() => {
                 self.valid.values_mut().for_each(|token| token.is_suspended = true);
             }
-            AuditAction::TokensConfirmed { hashes } => {
+            AuditAction::TokensConfirmed { hashes } if !is_blind => {
                 self.valid.iter_mut().for_each(|(hash, token)| token.is_suspended &= !hashes.contains(hash));
             }
             _ => {}

@@ -45,6 +45,8 @@ pub(crate) struct Cluster {
     log: SharedLog,
     /// Whether this run has ever read a complete log to its end.
     has_read_log: bool,
+    /// Whether this run has, or an earlier one that left a bookmark.
+    pub has_shared: bool,
     /// What this shore had when the shared log was last found to lack none of it.
     shared_up_to: Option<replication::Mark>,
     archives: archives::ArchiveCopier,

@@ -91,7 +91,7 @@ impl Shore {
         self.seal_draft_for(&members);
     }
 
-    fn seal_draft_for(&mut self, members: &MemberIds) {
+    pub(super) fn seal_draft_for(&mut self, members: &MemberIds) {
         let name = self.node.rng().u32(..);
         self.cluster().log.seal_draft(members, name);
     }

@@ -12,6 +12,7 @@ use crate::{
     backhaul::{fingerprint, in_verifiable_order},
     log::{
         AuditAction, Entry, Revision,
+        seal::NO_MEMBER,
         shared::{Item, LogReply, Page},
     },
     shore::{Shore, notes_of_restore},
@@ -36,6 +37,7 @@ impl Shore {
                 if page.items.iter().any(|item| item.note.is_some()) {
                     self.note_lack_of_a_past();
                 }
+                self.recognise_own_past(&page);
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 self.cluster().note_origin_of(&page);
@@ -48,7 +50,8 @@ impl Shore {
                 let cluster = self.cluster();
                 if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
                     self.compare_past_with_log();
-                    self.cluster().has_read_log = true;
+                    let cluster = self.cluster();
+                    (cluster.has_read_log, cluster.has_shared) = (true, true);
                 }
             }
         }
@@ -62,8 +65,7 @@ impl Shore {
             // A record that does not verify is one that a later rotation has dropped.
             let record = item.record.clone().and_then(|bytes| ledger.trust().verify(bytes).ok());
             let record = record.filter(|record| ledger.record(record.id.into()).is_none());
-            let note =
-                item.note.clone().filter(|note| self.log.lacks(note, |it| self.state.tokens.has_missed(it)));
+            let note = item.note.clone().filter(|note| self.log.lacks(note, |it| self.state.has_missed(it)));
             let brings_keys = record.as_ref().is_some_and(|it| it.content.is_roots());
             if record.is_some() || note.is_some() {
                 self.node.save_order(Noted { record, note }, Urgency::Committed, None);
@@ -168,7 +170,12 @@ impl Shore {
             cluster.shared_up_to = mark;
         } else {
             let is_complete = lacking.next().is_none();
+            drop(lacking);
             log.propose(self.node.id(), items, is_complete);
+            // Neither its entries nor its number need tell the others that the first shore is filling a log again.
+            if cluster.has_shared && log.length() == 0 && self.node.id() == BoatId::SHORE {
+                self.seal_draft_for(&[NO_MEMBER].into());
+            }
         }
         is_shared
     }

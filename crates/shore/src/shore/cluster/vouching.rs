@@ -13,15 +13,13 @@
 use std::{collections::BTreeSet, mem};
 
 use driftnet_base::Time;
-use driftnet_node::Urgency;
 use driftnet_release::BoatId;
-use driftnet_store::Noted;
 
 use super::Cluster;
 use crate::{
     findings::{Trouble, Unproven},
     log::{AuditAction, Entry, seal::Seal, shared::Page},
-    shore::{Shore, recovery::entry_of_restore},
+    shore::Shore,
     timers::{HELLO_INTERVAL, ROLLBACK_SHARE_TIMEOUT},
 };
 
@@ -32,6 +30,8 @@ pub(super) struct Vouching {
     was_refilled: bool,
     /// Only the first shore founds a log, so any other that fills one has shared another, whatever its entries say.
     was_filled_by_another: bool,
+    /// Whether this shore started with an entry that was first written in this very log.
+    has_own_past: bool,
     /// Whether the seal was broken at the last review.
     was_broken: bool,
     /// The shores that have given the log all that they have, or have had time to. One on 0.2.0 writes only if it has news.
@@ -47,11 +47,12 @@ impl Cluster {
         if self.log.length() == 0 {
             self.vouching = Vouching {
                 takes_tokens: self.vouching.takes_tokens,
+                has_own_past: self.vouching.has_own_past,
                 was_filled_by_another: page.first_writer.is_some_and(|it| it != BoatId::SHORE),
                 ..Vouching::default()
             };
         }
-        self.vouching.merged.extend(&page.mergers);
+        self.vouching.merged.extend(page.mergers.keys());
         let filling = if self.log.is_complete { &[] } else { &page.items[..page.filling] };
         for entry in filling.iter().flat_map(|item| &item.note).map(Entry::from_note) {
             // A shore that has caught up by itself since it last shared a log stands alone, and lacks nothing.
@@ -89,13 +90,17 @@ impl Shore {
     /// Call before any entry is taken in, since a shore that then restarts would seem to have kept its records.
     pub(super) fn note_lack_of_a_past(&mut self) {
         if self.is_newcomer() && self.log.split().0.is_empty() && !self.state.branches.awaits_catching_up() {
-            let note =
-                self.log.note_for(entry_of_restore(self.clock.unix_s(self.now), self.newest_version()));
-            // Nobody is told of the entry, which is as a rule taken back at once.
-            self.log.commit(&note);
-            self.state.follow(&self.log, &mut self.revision);
-            self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+            self.enter_restore();
         }
+    }
+
+    /// Call before the page is taken in. A shore on 0.2.0 writes only if it has news, so its past may be of a log that
+    /// it never joined.
+    pub(super) fn recognise_own_past(&mut self, page: &Page) {
+        let Some(cluster) = self.cluster.as_mut().filter(|it| !it.has_read_log) else { return };
+        let own = BTreeSet::from_iter(self.log.entries().iter().map(|it| &it.basis.note));
+        cluster.vouching.has_own_past &= cluster.log.length() > 0;
+        cluster.vouching.has_own_past |= cluster.log.new_notes(page).iter().any(|note| own.contains(note));
     }
 
     /// Call when this run has first read the log to its end. Either of the two may have lost what the other has.
@@ -109,8 +114,9 @@ impl Shore {
         if cluster.is_log_in_doubt() {
             self.note_lack_of_a_past();
         } else {
-            // A backup of a shore that never joined this log is of an earlier log.
-            let stands = |it: &Entry| !has_joined || cluster.log.contains(&it.basis.note);
+            // Any other backup may be of an earlier log.
+            let is_of_this_log = has_joined || cluster.vouching.has_own_past;
+            let stands = |it: &Entry| !is_of_this_log || cluster.log.contains(&it.basis.note);
             self.volumes.discard(self.log.retract_restores(stands));
             self.state.follow(&self.log, &mut self.revision);
         }
@@ -118,7 +124,7 @@ impl Shore {
 
     /// Whether this shore has every revocation from before its start.
     pub(crate) fn knows_of_revocations(&self) -> bool {
-        self.cluster.as_ref().map_or(!self.awaits_second_place(), |it| it.vouching.takes_tokens)
+        self.cluster.as_ref().map_or(self.has_read_its_places(), |it| it.vouching.takes_tokens)
     }
 
     pub(crate) fn unmerged_shores(&self) -> Option<Unproven> {

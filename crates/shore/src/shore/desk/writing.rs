@@ -161,6 +161,7 @@ impl Shore {
         entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
         entry.basis.keeps_pause |=
             self.cluster.is_some() && !self.state.track(self.track).steering.keeps_pauses;
+        entry.basis.restores = entry.action.can_undo_a_restore().then(|| self.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {
             entry.basis.runners = self.node.ledgers().iter().filter_map(|it| self.missed(it)).collect();
         }

@@ -3,6 +3,7 @@
 //! Shore's disks may be old, so after every start it signs only rollbacks until it has compared records with a boat.
 //! Boats hold no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
 
+mod bookmark;
 mod restore;
 mod second_place;
 mod withdrawals;
@@ -13,8 +14,7 @@ use driftnet_base::Time;
 use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
-pub(crate) use self::restore::entry_of_restore;
-pub use self::restore::notes_of_restore;
+pub use self::{bookmark::Bookmark, restore::notes_of_restore};
 use crate::{
     log::{AuditAction, Entry, Position},
     timers::{CLAIMED_RECORDS_TIMEOUT, FIRST_BOAT_DELAY},
@@ -31,6 +31,8 @@ pub(crate) struct Recovery {
     is_blind: bool,
     /// The position of the last entry that the log had at the start.
     last_at_start: Option<Position>,
+    /// The entry that the bookmark names, until it is found or given up.
+    sought: Option<Position>,
     /// The tracks whose rollouts have been begun or resumed in this run.
     ordered: BTreeSet<TrackName>,
 }
@@ -46,6 +48,7 @@ impl Recovery {
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
+            sought: None,
             ordered: BTreeSet::new(),
         }
     }

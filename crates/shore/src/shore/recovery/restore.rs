@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use driftnet_base::Time;
+use driftnet_node::Urgency;
 use driftnet_release::{TrackName, Version};
+use driftnet_store::Noted;
 
 use super::Recovery;
 use crate::{
@@ -31,15 +33,15 @@ pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>,
     let paused: Vec<_> = state.rollouts().map(|(track, rollout)| (track, rollout.version)).collect();
     // Zero is the first term's ID.
     log.open_term(name.max(1), state.branches.heads());
-    let pause = |&(track, version): &_| Entry { track, ..Entry::new(unix_s, version, AuditAction::Paused) };
-    let entries = [entry_of_restore(unix_s, newest)].into_iter().chain(paused.iter().map(pause));
-    (entries.map(|entry| log.note_for(entry)).collect(), paused)
+    let entries = entries_of_restore(unix_s, newest, &paused);
+    (entries.into_iter().map(|entry| log.note_for(entry)).collect(), paused)
 }
 
-pub(crate) fn entry_of_restore(unix_s: u64, newest: Version) -> Entry {
+fn entries_of_restore(unix_s: u64, newest: Version, paused: &[(TrackName, Version)]) -> Vec<Entry> {
     let mut restored = Entry::new(unix_s, newest, AuditAction::Restored);
     restored.basis.suspends_tokens = true;
-    restored
+    let pause = |&(track, version): &_| Entry { track, ..Entry::new(unix_s, version, AuditAction::Paused) };
+    [restored].into_iter().chain(paused.iter().map(pause)).collect()
 }
 
 /// What this run has found towards the proof.
@@ -66,7 +68,27 @@ impl Recovery {
 }
 
 impl Shore {
+    /// For a running shore that finds its past missing. One of several as a rule takes the entry back at once, so it adds
+    /// no pauses, and tells nobody.
+    pub(crate) fn enter_restore(&mut self) {
+        let stands_alone = self.cluster.is_none();
+        let rollouts = self.state.rollouts().filter(|_| stands_alone);
+        let paused = Vec::from_iter(rollouts.map(|(track, rollout)| (track, rollout.version)));
+        if stands_alone {
+            (self.recovery.is_blind, self.recovery.has_met_a_boat) = (true, false);
+            self.recovery.note_no_restore(self.now);
+            self.open_term_if_blind();
+        }
+        for entry in entries_of_restore(self.clock.unix_s(self.now), self.newest_version(), &paused) {
+            let note = self.log.note_for(entry);
+            self.log.commit(&note);
+            self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+        }
+        self.state.follow(&self.log, &mut self.revision);
+    }
+
     pub(crate) fn review_recovery(&mut self, has_neighbours: bool, in_doubt: bool) {
+        self.review_bookmark();
         if !self.state.branches.awaits_catching_up() {
             self.recovery.review(self.now, has_neighbours, in_doubt);
         } else if self.node.neighbours_in_step() > 0 {

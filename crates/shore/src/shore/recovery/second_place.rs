@@ -73,8 +73,13 @@ impl Shore {
     }
 
     /// Whether the second place may yet answer. One that is dead must not end the API, and with it the pipelines' rollbacks.
-    pub(crate) fn awaits_second_place(&self) -> bool {
+    pub(super) fn awaits_second_place(&self) -> bool {
         self.recovery.unsure_since.is_some_and(|since| self.now - since < SECOND_PLACE_TIMEOUT)
+    }
+
+    /// Whether a lone shore has all that it will get from before its start, and knows if that is not everything.
+    pub(crate) fn has_read_its_places(&self) -> bool {
+        !self.awaits_second_place() && self.recovery.sought.is_none()
     }
 
     /// Whether shore knows enough of its orders to sign a stage by itself. Fails once shore has waited too long to know.
