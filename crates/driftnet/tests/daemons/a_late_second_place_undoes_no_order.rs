@@ -84,9 +84,11 @@ fn nor_does_it_take_a_token_before_it_knows_whether_that_was_revoked() {
     assert!(late.struck() > 0);
     harbour.wait_until("it takes tokens", || kept.run("status").status.success());
 
+    kill_once_its_log_has(&mut harbour, 3);
     let _dead = disk.fault(Calls::READ, SECOND, Effect::Hang);
-    restart(&mut harbour, &disk);
+    harbour.start_with("shore", disk.driftnet());
     harbour.wait_until("it gives a dead disk up", || kept.run("status").status.success());
+    assert!(!leaked.run("status").status.success(), "the revoked token works again");
 }
 
 #[test]

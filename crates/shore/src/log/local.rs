@@ -176,15 +176,17 @@ impl LocalLog {
         self.undecided = None;
     }
 
-    /// Takes notes from the disks, in any order. Those that are known are passed over.
-    pub fn take_in(&mut self, notes: &[Bytes]) {
+    /// Takes notes from the disks, in any order. Returns those that are new, and count.
+    pub fn take_in(&mut self, notes: &[Bytes]) -> Vec<Bytes> {
         let mut entries: Vec<_> = notes.iter().map(Entry::from_note).collect();
         entries.sort_by_key(Entry::position);
         let before = self.revision;
-        entries.into_iter().for_each(|entry| _ = self.insert(entry));
+        let new = |entry: Entry| Some(entry.basis.note.clone()).filter(|_| self.insert(entry));
+        let new = Vec::from_iter(entries.into_iter().filter_map(new));
         if self.revision != before {
             self.overtaken.extend(self.undecided.take());
         }
+        new
     }
 
     /// The notes that come before this entry, those of void entries too.

@@ -4,7 +4,9 @@
 use std::{collections::BTreeSet, mem};
 
 use bytes::Bytes;
+use driftnet_node::Urgency;
 use driftnet_release::Version;
+use driftnet_store::Noted;
 
 use crate::{
     log::{AuditAction, Author},
@@ -14,12 +16,14 @@ use crate::{
 };
 
 impl Shore {
-    /// Takes in the notes from a second place that was slow to answer. The next start copies them to the data folder.
+    /// Takes in the notes from a second place that was slow to answer. That place may be dead at the next start.
     pub(crate) fn handle_second_answered(&mut self, notes: &[Bytes], was_read: bool, was_blank: bool) {
         if was_read && self.recovery.unsure_since.take().is_some() {
             self.recovery.is_blind = false;
         }
-        self.log.take_in(notes);
+        for note in self.log.take_in(notes) {
+            self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+        }
         self.state.follow(&self.log, &mut self.revision);
         if was_blank {
             self.on_each_track(Self::handle_blank_second);
