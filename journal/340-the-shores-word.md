@@ -30,6 +30,6 @@ enter it, since the leader may have no boat in range.
 ## Cost, and what is left
 
 - Losing etcd together with any shore pauses the rollouts and suspends the tokens. In the rig, the boats ended the wait
-  after 7 and 8 seconds in two runs. Nobody resumes the rollout there, so those two tests now last to their limit.
+  after 7 and 8 seconds in two runs. Those two tests then resume the rollout, and demand that it ends.
 - Each shore may enter `caught_up`.
 - A replacement that runs 0.2.0 enters no restore.

@@ -26,6 +26,6 @@ The tests are in `shore_knows_its_own_disks`, with real mounts, and `with_both_p
 
 - A shore that is moved whole with `cp -a` counts as restored.
 - Shore knows nothing until it has once run on its disks, with leave to write beside its config.
-- A disk image, or files that are overwritten in place, keep the folders' times. A copy from before the first start is
+- A disk image keeps the folders' times. Files that are overwritten in place are left to [the bookmark](371-a-bookmark-outside-both-places.md). A copy from before the first start is
   byte for byte a new fleet, which must publish with no boat up, so `even_with_the_folder_of_the_release_key` is still
   expected to fail.

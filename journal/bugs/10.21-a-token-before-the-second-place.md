@@ -7,13 +7,14 @@ token until it had read the second place.
 
 **Cause.** A lone shore answers tokens from what its data folder holds.
 
-**Partly fixed.** Since [16.20](16.20-one-disk-confirms-an-order.md), such a revocation exits with 6 and names the
-place, so it is not confirmed. A lone shore now also answers tokens with 503 until it has read its second place, for
-up to 30 seconds.
+**Fix.** Since [16.20](16.20-one-disk-confirms-an-order.md), such a revocation exits with 6 and names the place. A lone
+shore answers tokens with 503 until it has read its second place, for up to 30 seconds, and copies what it finds there to
+the data folder. If that disk stays dead or unmounted, [the bookmark](../371-a-bookmark-outside-both-places.md) shows that
+an entry is missing, and shore suspends the tokens.
 
-**Test.** `nor_does_it_take_a_token_before_it_knows_whether_that_was_revoked`.
+**Tests.** `nor_does_it_take_a_token_before_it_knows_whether_that_was_revoked` and
+`a_revocation_that_only_a_dead_disk_has_is_missed_and_suspends_the_tokens`.
 
 **Cost.** With a dead second place, the API begins 30 seconds late.
 
-**What is left.** A revocation that exited with 6 is unknown while its only disk is dead or not mounted. Shore cannot
-tell that disk from one with no revocation. To wait for good would let one dead card end every pipeline's rollbacks.
+**What is left.** If the bookmark could not be written either, only the dead disk knows of the order, which exited with 6.

@@ -12,4 +12,4 @@
 
 **Cost.** A version that was never staged can raise `recalled`, and list every boat until it reports.
 
-**What is left.** A rotation that 0.2.0 signed has no marks, and drops every record of the version. A shore from an earlier backup then has just what it would have if the version had never been published.
+**What is left.** A rotation that 0.2.0 signed has no marks, and drops every record of the version. A shore from an earlier backup then has just what it would have if the version had never been published. `test_a_restored_shore_misses_a_boat_on_a_version_that_an_old_rotation_withdrew` is expected to fail.

@@ -16,6 +16,10 @@ or `vouch` end that.
 
 **Cost.** If etcd and any shore are lost together, the rollouts are paused and the tokens are suspended.
 
-**What is left.** A refill that [looks like a first filling](../304-a-seal-on-the-shared-log.md) raises no doubt at all.
-The first shore would have to note that it has shared a log, which we did not attempt.
-`even_if_the_first_shore_has_been_off_since_the_fleet_grew` is expected to fail.
+**A refill that [looked like a first filling](../304-a-seal-on-the-shared-log.md)** raised no doubt at all. The first shore's
+[bookmark](../371-a-bookmark-outside-both-places.md) now says that it has shared a log, and it then fills an empty one
+under a broken seal. `even_if_the_first_shore_has_been_off_since_the_fleet_grew` shows that.
+
+**What is left.** 0.2.0 leaves no bookmark, and marks no entry. A first shore that has not read the log since it ran 0.2.0
+has just what a lone shore has that now grows to three, and that one must not be in doubt. `or_since_it_last_ran_0_2_0` is
+expected to fail.

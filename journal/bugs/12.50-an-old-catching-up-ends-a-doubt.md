@@ -10,4 +10,4 @@ been shared before, so that a restored shore can grow again. That also cancelled
 
 **Fix.** That sign is kept apart, and nothing cancels it.
 
-**Test.** Only the check's own scripts show this. The repository has no test of it yet.
+**Test.** `a_restore_from_before_the_fleet_grew_ends_no_later_doubt`.

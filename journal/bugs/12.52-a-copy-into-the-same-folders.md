@@ -6,6 +6,10 @@
 
 **Cause.** Shore knows a copy [by its folders' times of birth](../341-where-shores-disks-are.md), which this keeps.
 
-**No fix was tried.** `places.json` could also note how far the log has come.
+**Fix.** [A bookmark beside the config](../371-a-bookmark-outside-both-places.md) names the last entry, and a shore that
+lacks it counts as restored. So does one whose bookmark was unpacked with the rest.
 
-**Test.** None yet.
+**Tests.** `a_copy_that_is_unpacked_into_the_old_folders_is_a_restore_too` and
+`one_of_several_that_is_put_back_counts_as_restored_only_if_the_log_is_lost_too`.
+
+**Cost.** One more small write for each entry, which no order waits for.

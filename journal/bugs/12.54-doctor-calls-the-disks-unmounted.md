@@ -6,7 +6,11 @@
 
 **Cause.** [The note of shore's disks](../341-where-shores-disks-are.md) caused it. It records those mounts, which a shell lacks.
 
-**Why that note stays.** The message names the file to delete, and the old bug could hide a rollback. No mend has landed. A bind of a
-folder onto itself should not count as a mount.
+**Fix.** A folder that is mounted on itself counts as no disk. Its parent's listing gives the inode underneath, which is
+then the same. By the code, such a mount also made a missing disk look mounted inside the sandbox.
 
-**Test.** None yet.
+**Considered.** Knowing the folder again by its inode would fail once a restore had replaced it.
+
+**Test.** `a_sandbox_is_no_disk`.
+
+**Cost.** An existing `places.json` is written afresh at the next start.

@@ -4,6 +4,12 @@
 
 **How it showed.** Shore was 16 releases behind, and the gateway had only the last 12 deltas. Shore could not build the model.
 
-**Cause,** from the code. [19.13](19.13-shore-fetches-nothing-from-a-gateway.md) lets shore fetch a gateway's deltas, but the search for a whole model does not ask one.
+**Cause.** [19.13](19.13-shore-fetches-nothing-from-a-gateway.md) lets shore fetch a gateway's deltas. But shore struck the
+distance out of every gateway's adverts, so that no route would lead through one, and so never found a model there.
 
-**No fix was tried, and there is no test.**
+**Fix.** Shore believes a gateway that has the model itself, and counts its link as seven hops, as the gateway does. No route
+leads further through a gateway.
+
+**Test.** `and_a_whole_model_if_the_deltas_are_gone`.
+
+**Cost.** A whole model can now cross a gateway's link towards shore, if no boat within seven hops has it.

@@ -6,7 +6,7 @@ import time
 from harness.commands import add_label, must, office, publish, rotate, run, stage_for_all
 from harness.daemons import launch, start, stop
 from harness.detectors import STEADY
-from harness.fleets import configure, fleet, make_stations
+from harness.fleets import configure, fleet, make_stations, restore_shore
 from harness.models import model
 from harness.network import out_of_range, shell
 from harness.outcome import demand, needs_released, slow, until
@@ -118,6 +118,34 @@ def test_a_rotation_loses_the_labels_that_an_old_shore_staged():
     must("import", FLEET / "amendments", "--withdraw")
     staged = stage_for_all(2)
     demand("brant" not in staged.text, f"`stage` gave {staged}")
+
+
+@slow
+@needs_released
+def test_a_restored_shore_misses_a_boat_on_a_version_that_an_old_rotation_withdrew():
+    """A restored shore must list an absent boat that runs a version which was withdrawn since the backup.
+
+    In the control, the rotation is not signed by 0.2.0."""
+
+    def is_listed():
+        return "auk" in str(status()["overview"]["unreverted"])
+
+    fleet("auk", "brant")
+    must("backup", TOP / "backup")
+    publish(model("bad"), "--yes")
+    stage_for_all(2)
+    assert until(lambda: running("auk") == running("brant") == 2, 90), "the boats did not take version 2"
+    stop("auk")
+    if not CONTROL:
+        not_upgraded.add(".")
+    rotate("release", "--withdraw", 2)
+    not_upgraded.clear()
+    must("import", FLEET / "amendments", "--withdraw")
+    assert until(lambda: running("brant") == 1, 90), "brant did not leave version 2"
+    restore_shore(TOP / "backup")
+    configure("shore", ["auk", "brant"])
+    start("shore")
+    demand(until(is_listed, 90), f"auk is listed: {is_listed()}")
 
 
 @slow

@@ -239,7 +239,11 @@ fn assert_the_token_is_suspended(coast: &mut ThreeShores) {
     for run in 0..2 {
         for second in 0..90 {
             coast.wait(1);
-            assert_eq!(accepting(coast, "leaked"), [0; 0], "a revoked token works at {second} s of run {run}");
+            assert_eq!(
+                accepting(coast, "leaked"),
+                [0; 0],
+                "a revoked token works at {second} s of run {run}"
+            );
         }
         assert!(ALL.iter().all(|&shore| coast.view(shore).alerts.contains(&Alert::TokensSuspended)));
         ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));

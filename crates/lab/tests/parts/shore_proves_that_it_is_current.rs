@@ -266,6 +266,23 @@ fn a_shore_that_starts_with_an_order_which_the_log_has_lost_tells_the_others() {
     assert_eq!(ALL.map(|shore| coast.view(shore).may_be_old), [None, None, None]);
 }
 
+/// A known limit: until that shore starts, all is as if the order had never been given.
+#[test]
+#[should_panic(expected = "it passes for current")]
+fn and_they_know_it_before_that_shore_starts() {
+    let mut coast = ThreeShores::new();
+    coast.log.members.ids = [1, 2, 3].into();
+    coast.wait(3);
+    let old = coast.log.clone();
+    coast.set_reach(FIRST, Reach::Off);
+    coast.order(EAST, hold(600));
+    stop_all(&mut coast);
+    coast.log = old;
+    coast.start(FIRST, Reach::All);
+    coast.wait(20);
+    assert!(coast.view(FIRST).may_be_old.is_some(), "it passes for current");
+}
+
 #[test]
 fn a_log_that_is_put_back_under_a_running_shore_is_in_doubt_too() {
     let mut coast = ThreeShores::new();

@@ -4,7 +4,7 @@
 //! log still ends where its writer had read to. So whoever wrote a batch knew every earlier one, however slow it was, and
 //! whatever it believed about who leads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use driftnet_base::Time;
@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::seal::{MemberIds, Seal, Seals};
 use crate::timers::{LEASE, LOG_READ_INTERVAL};
+
+/// A shore that gives the log what it knows closes a batch at this many bytes. By default etcd takes three times as much.
+pub(crate) const BATCH: usize = 512 << 10;
 
 /// Names a log's whole contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,10 +94,10 @@ pub(crate) struct Page {
     /// How many of the items come no later than the first batch that is complete.
     pub filling: usize,
     pub first_writer: Option<BoatId>,
-    /// The writers that knew of nothing more, and how many of the items had come when each first said so.
-    pub mergers: BTreeMap<BoatId, usize>,
-    /// For each item, its writer.
-    authors: Vec<BoatId>,
+    /// The writers that knew of nothing more.
+    pub mergers: BTreeSet<BoatId>,
+    /// The notes that were drafted for this very log. A batch that hands on older ones is either complete or full.
+    pub decided: Vec<Bytes>,
     /// For each batch, its seal.
     seals: Vec<Option<MemberIds>>,
     writers: BTreeSet<BoatId>,
@@ -110,8 +113,8 @@ impl Page {
             items: Vec::new(),
             filling: 0,
             first_writer: None,
-            mergers: BTreeMap::new(),
-            authors: Vec::new(),
+            mergers: BTreeSet::new(),
+            decided: Vec::new(),
             seals: Vec::new(),
             writers: BTreeSet::new(),
             later_writers: BTreeSet::new(),
@@ -125,13 +128,13 @@ impl Page {
             };
             page.filling += if page.is_complete { 0 } else { items.len() };
             page.first_writer.get_or_insert(writer);
+            page.mergers.extend(is_complete.then_some(writer));
             page.seals.push(postcard::from_bytes(seal).ok());
             page.writers.insert(writer);
-            page.items.extend(items);
-            page.authors.resize(page.items.len(), writer);
-            if is_complete {
-                page.mergers.entry(writer).or_insert(page.items.len());
+            if !is_complete && batch.len() < BATCH {
+                page.decided.extend(items.iter().flat_map(|item| item.note.clone()));
             }
+            page.items.extend(items);
             page.is_complete |= is_complete;
             page.later_writers.extend(page.is_complete.then_some(writer));
         }
@@ -147,8 +150,6 @@ pub(crate) struct SharedLog {
     pub is_complete: bool,
     /// The shores that have completed this log, or written to it since.
     pub joined: BTreeSet<BoatId>,
-    /// The shores that have once given this log all that they had.
-    mergers: BTreeSet<BoatId>,
     pub leader: Option<BoatId>,
     pub seals: Seals,
     /// This shore has everything that was committed before this time.
@@ -170,15 +171,6 @@ impl SharedLog {
 
     pub fn contains(&self, note_or_record: &[u8]) -> bool {
         self.contents.contains(&Hash::of(note_or_record))
-    }
-
-    /// The notes on the next page that no earlier log can have had, since their writers had merged before.
-    pub fn new_notes<'a>(&self, page: &'a Page) -> Vec<&'a Bytes> {
-        let is_new = |at: usize| {
-            let writer = &page.authors[at];
-            self.mergers.contains(writer) || page.mergers.get(writer).is_some_and(|&since| since <= at)
-        };
-        page.items.iter().enumerate().filter(|(at, _)| is_new(*at)).flat_map(|(_, it)| &it.note).collect()
     }
 
     /// Whether a majority has answered so lately that a lease from then still holds.
@@ -240,8 +232,7 @@ impl SharedLog {
     /// Call once the page's items have taken effect. Returns whether the draft was among them. If another batch has taken
     /// its place, the draft is dropped, and its writer must decide again.
     pub fn handle_page(&mut self, page: Page) -> bool {
-        let Page { reply, items, writers, later_writers, is_complete, seals, mergers, .. } = page;
-        self.mergers.extend(mergers.into_keys());
+        let Page { reply, items, writers, later_writers, is_complete, seals, .. } = page;
         let sent_at = self.sent_at.take();
         self.failure = None;
         self.leader = reply.leader;

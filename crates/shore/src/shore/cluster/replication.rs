@@ -13,14 +13,11 @@ use crate::{
     log::{
         AuditAction, Entry, Revision,
         seal::NO_MEMBER,
-        shared::{Item, LogReply, Page},
+        shared::{BATCH, Item, LogReply, Page},
     },
     shore::{Shore, notes_of_restore},
     timers::FOUNDING_DELAY,
 };
-
-/// A batch is closed once it has this many bytes. By default etcd takes three times as much.
-const BATCH: usize = 512 << 10;
 
 /// Stands for the state of the shore's own log, of its ledger and of the shared log.
 pub(super) type Mark = (Revision, (Digest, usize), u64);

@@ -30,7 +30,7 @@ pub(super) struct Vouching {
     was_refilled: bool,
     /// Only the first shore founds a log, so any other that fills one has shared another, whatever its entries say.
     was_filled_by_another: bool,
-    /// Whether this shore started with an entry that was first written in this very log.
+    /// Whether this shore started with an entry that was drafted for this very log.
     has_own_past: bool,
     /// Whether the seal was broken at the last review.
     was_broken: bool,
@@ -52,7 +52,7 @@ impl Cluster {
                 ..Vouching::default()
             };
         }
-        self.vouching.merged.extend(page.mergers.keys());
+        self.vouching.merged.extend(&page.mergers);
         let filling = if self.log.is_complete { &[] } else { &page.items[..page.filling] };
         for entry in filling.iter().flat_map(|item| &item.note).map(Entry::from_note) {
             // A shore that has caught up by itself since it last shared a log stands alone, and lacks nothing.
@@ -100,7 +100,7 @@ impl Shore {
         let Some(cluster) = self.cluster.as_mut().filter(|it| !it.has_read_log) else { return };
         let own = BTreeSet::from_iter(self.log.entries().iter().map(|it| &it.basis.note));
         cluster.vouching.has_own_past &= cluster.log.length() > 0;
-        cluster.vouching.has_own_past |= cluster.log.new_notes(page).iter().any(|note| own.contains(note));
+        cluster.vouching.has_own_past |= page.decided.iter().any(|note| own.contains(note));
     }
 
     /// Call when this run has first read the log to its end. Either of the two may have lost what the other has.
