@@ -82,6 +82,21 @@ fn withdrawing_a_thiefs_release_is_no_consent_to_lose_a_later_one() {
     }
 }
 
+/// A known limit: journal/bugs/12.20.
+#[test]
+#[should_panic(expected = "the stage is void")]
+fn nor_to_lose_a_later_stage() {
+    let harbour = Harbour::running(&["auk"]);
+    (2..=3).for_each(|version| harbour.publish(version));
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.ok(&format!("{ROTATE} release --withdraw 3"));
+    harbour.run(&format!("import fleet/amendments --withdraw {SHORE}"));
+    let releases = harbour.status("shore")["releases"].clone();
+    let second = releases.as_array().unwrap().iter().find(|it| it["version"] == 2).unwrap();
+    assert!(second["staged_percent"] == 100.0, "the stage is void");
+}
+
 #[test]
 fn a_rollback_is_not_confirmed_while_a_later_release_has_its_number() {
     let harbour = shore_alone();

@@ -40,6 +40,28 @@ fn a_restored_shore_fetches_a_later_release_from_it() {
     });
 }
 
+#[test]
+fn and_a_whole_model_if_the_deltas_are_gone() {
+    let mut harbour = shore_and_gateway();
+    harbour.stop("auk", Signal::TERM);
+    let config = harbour.read("auk/driftnet.toml");
+    fs::write(harbour.path("auk/driftnet.toml"), format!("disk.deltas = 1\n{config}")).unwrap();
+    harbour.start("auk");
+    harbour.at_shore("backup copy");
+    for version in 2..=4 {
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+    }
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    harbour.wait_until("shore has built version 4", || {
+        let newest = &harbour.status("shore")["releases"][0];
+        newest["version"] == 4 && newest["built"] == true
+    });
+}
+
 /// An open bug: journal/bugs/16.28.
 #[test]
 #[should_panic(expected = "the gateway has it")]

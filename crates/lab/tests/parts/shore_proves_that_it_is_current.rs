@@ -6,7 +6,7 @@ use driftnet_node::{
 };
 use driftnet_release::{TrackName, Version};
 use driftnet_shore::{
-    Alert, AuditAction, Bookmark, Order, Patience, Plan, Trouble, Unproven, notes_of_restore,
+    Alert, AuditAction, Bookmark, HoldBack, Order, Patience, Plan, Trouble, Unproven, notes_of_restore,
 };
 
 use crate::{
@@ -433,4 +433,24 @@ fn one_of_several_that_is_put_back_counts_as_restored_only_if_the_log_is_lost_to
             assert_eq!(coast.view(shore).rollout.unwrap().paused, is_log_lost);
         }
     }
+}
+
+#[test]
+fn a_restore_pauses_the_holdback_of_a_rollout_that_began_after_the_backup() {
+    use crate::sea::{MINUTE, Sea, plan, well};
+    let has_held_boats = |sea: &Sea| !sea.shore.view().trial.unwrap().held_back.is_empty();
+    let hold_back = Some(HoldBack { percent: None, for_s: 600 });
+    let mut sea = Sea::rolling_out(Plan { hold_back, ..plan(&[100.0]) });
+    sea.order(Order::Pause(NEW));
+    sea.sail(MINUTE, well);
+    let records = Vec::from_iter(sea.shore.node.ledger().records().cloned());
+    sea.shore.lose_disk();
+    mark_restored(&mut sea.shore);
+    sea.shore.restart();
+    records.iter().for_each(|record| _ = sea.shore.submit(record));
+    sea.sail(25 * MINUTE, well);
+    assert!(sea.shore.view().may_be_old.is_none() && has_held_boats(&sea), "the holdback has ended");
+    sea.order(Order::Resume(NEW));
+    sea.shore.restart();
+    assert!(sea.sail_until(10 * MINUTE, well, |sea| !has_held_boats(sea)).is_some());
 }

@@ -71,13 +71,16 @@ impl Node {
         self.tracks.iter().flat_map(|track| track.search.adverts(self.link.now)).collect()
     }
 
-    /// Takes a peer's adverts as from a neighbour, except that no route leads from a shore through a gateway.
+    /// Takes a peer's adverts as from a neighbour, except that a route to a gateway must end there.
     pub fn hear_adverts(&mut self, now: Time, peer: BoatId, mut adverts: Vec<RouteAdvert>) {
         self.link.now = now;
-        let further =
-            if self.id().is_shore() || self.link.neighbours.contains(peer) { 0 } else { UPLINK_HOPS };
+        let is_ashore = self.id().is_shore() && peer.is_shore();
+        let further = if is_ashore || self.link.neighbours.contains(peer) { 0 } else { UPLINK_HOPS };
         for advert in &mut adverts {
-            advert.hops = advert.hops.filter(|_| peer.is_shore()).map(|hops| hops.saturating_add(further));
+            advert.hops = advert
+                .hops
+                .filter(|&hops| peer.is_shore() || hops == 0)
+                .map(|hops| hops.saturating_add(further));
         }
         self.with_each_track(|track, shared| track.search.handle(shared.link, shared.ledger, peer, &adverts));
     }

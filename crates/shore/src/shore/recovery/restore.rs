@@ -154,6 +154,32 @@ impl Shore {
         self.roll_back(ticket, version, Author::Shore).is_ok()
     }
 
+    /// A restore pauses only the rollouts that its backup knew. A later one shows in its last stage, whose holdback shore
+    /// would end by itself. Call only while nothing is being saved. Returns whether shore has paused one.
+    pub(crate) fn pause_unknown_holdback(&mut self) -> bool {
+        if self.state.restores.is_empty() || !self.recovery.has_met_a_boat {
+            return false;
+        }
+        let is_unknown = |&version: &Version| {
+            let since = self.log.entries().iter().rev().take_while(|it| it.action != AuditAction::Restored);
+            let mut is_staged = false;
+            for entry in since.filter(|it| (it.track, it.version) == (self.track, version)) {
+                match entry.action {
+                    AuditAction::Began(_) | AuditAction::Paused | AuditAction::Resumed => return false,
+                    AuditAction::Staged { percent, by } => {
+                        is_staged |= percent == 100.0 && by != Author::Shore
+                    }
+                    _ => {}
+                }
+            }
+            is_staged && !self.state.track(self.track).steering.is_paused(version)
+        };
+        let holding =
+            self.node.ledger_of(self.track).staged().filter(|(_, it)| !it.plan.lots.held.is_empty());
+        let unknown = holding.map(|(release, _)| release.version).find(is_unknown);
+        unknown.inspect(|&version| self.audit(version, AuditAction::Paused, None)).is_some()
+    }
+
     /// Call only while nothing is being saved.
     pub(crate) fn log_catching_up(&mut self) {
         if !self.state.branches.awaits_catching_up() || self.state.branches.is_forked() {
