@@ -14,7 +14,10 @@ still publishing.
 **Tried.** The audit suggested that `--withdraw` take a list of versions. That would break the steps in the manual of
 0.2.0, and the rotation has the list already.
 
-**What is left.** A boat that never heard the later release cannot refuse for its sake. A stage that came after the export
-is still voided under `--withdraw`, with a warning and the alert `stage_voided`. No expected failure shows either.
+**What is left.** A boat that never heard the later release has just what it would have if there were none, so it cannot
+refuse for its sake. A stage that came after the export is still voided under `--withdraw`, with a warning and the alert
+`stage_voided`. That cannot change, for two reasons. The root signed the rotation before the stage existed, so it cannot keep
+it. And `import` cannot refuse, since 0.2.0 tells the operator to add `--withdraw` for this very case, and that must
+still work. `nor_to_lose_a_later_stage` is expected to fail.
 
 **Test.** `withdrawing_a_thiefs_release_is_no_consent_to_lose_a_later_one`.

@@ -110,7 +110,8 @@ fn even_if_etcds_last_member_is_killed_before_it_is_forced() {
     lose_the_disks_of_two_shores(&["--force-a-killed-etcd"]);
 }
 
-/// The loss pauses the rollout. Once resumed it must end, or the last two events never fire.
+/// The loss pauses the rollout. It must end once it is resumed, or the last event, which does nothing, never fires.
+/// On a busy machine it may have ended before the loss, and there is then nothing to resume.
 fn lose_the_disks_of_two_shores(options: &[&str]) {
     play(
         "warm_up = '15s'\nlimit = '8m'\nsettled_for = '12s'\nradio.kind = 'links'\nexpect.running = 2
@@ -119,9 +120,10 @@ fn lose_the_disks_of_two_shores(options: &[&str]) {
              { at = '0s', do = 'publish', version = 2, delta = '200kB' },
              { after = '0s', do = 'rollout', version = 2, stages = [50, 100], soak = '10s', via = 'shore-east' },
              { after = '1s', do = 'wipe', boats = ['shore', 'shore-middle'] },
-             { after = '60s', do = 'resume-rollout', version = 2, via = 'shore-middle' },
-             { ended = 2, do = 'destroy', boats = 'shore-east' },
+             { after = '0s', do = 'resume-rollout', version = 2, via = 'shore-middle', may_be_refused = true },
+             { after = '60s', do = 'destroy', boats = 'shore-east' },
              { after = '0s', do = 'stage', version = 2, percent = 100, via = 'shore-middle' },
+             { ended = 2, do = 'skew', boats = 'auk', by = '1s' },
          ]",
         options,
     );

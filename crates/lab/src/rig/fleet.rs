@@ -20,7 +20,7 @@ use super::{
     operator::{BundleFile, Operator},
     orders::Orders,
     radio::Antennas,
-    timers::{DAEMON_START_TIMEOUT, PROCESS_POLL_INTERVAL},
+    timers::{DAEMON_START_TIMEOUT, ETCD_RETRY_INTERVAL, PROCESS_POLL_INTERVAL, RECOVERY_TIMEOUT},
     usage::RigFigures,
 };
 use crate::{
@@ -236,8 +236,13 @@ impl Fleet for Processes<'_> {
             .follow(given, self.operator.rollout(given.via, self.scenario.track_of(version), version, &plan)?)
     }
 
+    /// An operator first waits until `status` has no warning that it may be old.
     fn resume_rollout(&mut self, given: Given, version: Version) -> Result<()> {
-        self.await_ready(given.via)?;
+        let deadline = self.clock.now() + RECOVERY_TIMEOUT;
+        while !self.view_from(given.via).is_ok_and(|view| view.may_be_old.is_none()) {
+            ensure!(self.clock.now() < deadline, "the shore has not become current");
+            thread::sleep(ETCD_RETRY_INTERVAL);
+        }
         self.orders.follow(given, self.operator.resume(given.via, self.scenario.track_of(version), version)?)
     }
 

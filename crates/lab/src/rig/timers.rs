@@ -35,6 +35,8 @@ pub const MIN_READ_TIMEOUT: Duration = Duration::from_micros(100);
 
 /// How long a new etcd cluster may take to serve, even on a busy machine.
 pub const ETCD_START_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the operator waits for a shore to become current, which may take a new etcd cluster and then the boats.
+pub const RECOVERY_TIMEOUT: Micros = 240 * SECOND;
 /// How often etcd's members are checked, and a failed repair is tried again.
 pub const ETCD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -58,6 +58,8 @@ pub enum Action {
     ResumeRollout {
         version: Version,
         via: Option<Boats>,
+        #[serde(default)]
+        may_be_refused: bool,
     },
     Stage {
         version: Version,
@@ -249,10 +251,9 @@ impl Action {
         match self {
             Self::Publish(Publish { via, may_be_refused, .. })
             | Self::Rollout { via, may_be_refused, .. }
+            | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
-            Self::Hold { via, .. } | Self::Logs { via, .. } | Self::ResumeRollout { via, .. } => {
-                Some((via.as_ref(), false))
-            }
+            Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
             _ => None,
         }
     }
