@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::seal::{MemberIds, Seal, Seals};
 use crate::timers::{LEASE, LOG_READ_INTERVAL};
 
+/// A shore that gives the log what it knows closes a batch at this many bytes. By default etcd takes three times as much.
+pub(crate) const BATCH: usize = 512 << 10;
+
 /// Names a log's whole contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -93,6 +96,8 @@ pub(crate) struct Page {
     pub first_writer: Option<BoatId>,
     /// The writers that knew of nothing more.
     pub mergers: BTreeSet<BoatId>,
+    /// The notes that were drafted for this very log. A batch that hands on older ones is either complete or full.
+    pub decided: Vec<Bytes>,
     /// For each batch, its seal.
     seals: Vec<Option<MemberIds>>,
     writers: BTreeSet<BoatId>,
@@ -109,6 +114,7 @@ impl Page {
             filling: 0,
             first_writer: None,
             mergers: BTreeSet::new(),
+            decided: Vec::new(),
             seals: Vec::new(),
             writers: BTreeSet::new(),
             later_writers: BTreeSet::new(),
@@ -125,6 +131,9 @@ impl Page {
             page.mergers.extend(is_complete.then_some(writer));
             page.seals.push(postcard::from_bytes(seal).ok());
             page.writers.insert(writer);
+            if !is_complete && batch.len() < BATCH {
+                page.decided.extend(items.iter().flat_map(|item| item.note.clone()));
+            }
             page.items.extend(items);
             page.is_complete |= is_complete;
             page.later_writers.extend(page.is_complete.then_some(writer));
