@@ -142,7 +142,8 @@ fn a_daemon_that_is_slow_to_start_is_no_problem() {
     let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
     let slow = disk.fault(Calls::ALL, "shore/data/records", Effect::Hang);
     let mut shore = disk.driftnet();
-    harbour.group.spawn(shore.arg("shore").current_dir(harbour.path("shore")).stderr(Stdio::null())).unwrap();
+    shore.arg("shore").current_dir(harbour.path("shore")).stderr(Stdio::null());
+    let mut shore = harbour.group.spawn(&mut shore).unwrap();
     harbour.wait_until("shore is opening its data folder", || slow.struck() > 0);
     thread::scope(|scope| {
         let findings = scope.spawn(|| doctor(&harbour, "--no-radio --config shore/driftnet.toml"));
@@ -150,6 +151,7 @@ fn a_daemon_that_is_slow_to_start_is_no_problem() {
         drop(slow);
         assert_says(&findings.join().unwrap(), "disk", "ok: ");
     });
+    shore.kill().and_then(|()| shore.wait()).unwrap();
 }
 
 #[test]

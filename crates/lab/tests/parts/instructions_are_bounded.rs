@@ -150,6 +150,22 @@ fn even_if_the_two_numbers_are_the_same() {
     assert!(!holding_a_boat_that_is_ahead(0, false).0, "it counts as held");
 }
 
+/// The shore starts with no link to the shared log, which may have later orders.
+#[test]
+fn a_shore_that_may_be_old_lists_a_hold_only_for_a_boat_that_is_behind_it() {
+    let mut shore = ShoreAlone::new();
+    shore.order(hold(Addressees::default())).unwrap().unwrap();
+    shore.wait(2);
+    let number = listed(&shore)[0].1;
+    shore.restart_among_several();
+    shore.wait(150);
+    shore.hear([1, 2], |it| {
+        it.health.shore_hold = Some(if it.boat.0 == 1 { number + 60 } else { number - 1 })
+    });
+    shore.wait(40);
+    assert_eq!(listed(&shore), [(BoatId(2), number)]);
+}
+
 #[test]
 fn a_hold_ends_on_time_though_shore_restarts() {
     let mut shore = ShoreAlone::new();

@@ -148,7 +148,9 @@ impl Shore {
         reports: &ReportTable,
     ) -> BTreeSet<(BoatId, u32)> {
         let holds = self.state.instructions.holds(track, self.verdict_clock().0).into_iter();
-        let lacks = |boat, number| match self.state.instructions.is_from_a_backup(number) {
+        // After a rotation a boat takes any order, so one that may have been replaced goes only to a boat that is behind it.
+        let may_be_old = self.may_be_old_unasked(self.now).is_some();
+        let lacks = |boat, number| match may_be_old || self.state.instructions.is_from_a_backup(number) {
             true => reports.report(boat).is_some_and(|report| report.health.shore_hold < Some(number)),
             false => !has_confirmed(reports, boat, number),
         };
