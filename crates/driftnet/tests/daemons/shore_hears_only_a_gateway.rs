@@ -56,3 +56,26 @@ fn a_gateway_counts_as_having_a_rollback_once_it_has_said_so() {
     });
     harbour.wait_for("auk", "heard_rollback", 2);
 }
+
+/// A station's hellos carry the summary that it has saved.
+#[test]
+fn a_gateway_gets_the_summary_of_the_rollbacks_whether_or_not_it_was_away() {
+    let mut harbour = shore_and_gateway();
+    let summary =
+        |harbour: &Harbour, station: &str| fs::read(harbour.path(station).join("data/summary")).ok();
+    for (versions, is_away) in [(2..4, true), (4..5, false)] {
+        let before = summary(&harbour, "shore");
+        if is_away {
+            harbour.stop("auk", Signal::TERM);
+        }
+        for version in versions {
+            harbour.publish(version);
+            harbour.at_shore(&format!("rollback {version}"));
+        }
+        harbour.wait_until("shore has signed a summary", || summary(&harbour, "shore") != before);
+        if is_away {
+            harbour.start("auk");
+        }
+        harbour.wait_until("the gateway has it", || summary(&harbour, "auk") == summary(&harbour, "shore"));
+    }
+}

@@ -152,7 +152,9 @@ fn whatever_orders_and_restarts_come_each_stage_has_what_was_last_named() {
             let (was_under_way, percent) = (sea.shore.view().rollout.is_some(), sea.percent());
             let signer = match dice.random_range(0..10) {
                 0..3 => {
-                    sea.order(Order::Begin(NEW, naming(any_names(&mut dice, &mut wanted, &unstaged, true))));
+                    // A rollout with no stage left takes no new pin.
+                    let boats = if percent < 100.0 { &unstaged[..] } else { &[] };
+                    sea.order(Order::Begin(NEW, naming(any_names(&mut dice, &mut wanted, boats, true))));
                     "rollout"
                 }
                 3 | 4 if percent < 90.0 || unstaged.is_empty() => {

@@ -66,6 +66,8 @@ pub(crate) enum Body {
     Testimony(Bytes),
     /// Stands for the sender's records, as in a hello on the air. It is sent whenever they change.
     Digest(Digest),
+    /// A signed summary of one track's rollbacks.
+    Summary(Bytes),
 }
 
 impl Body {

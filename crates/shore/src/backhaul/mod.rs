@@ -8,6 +8,7 @@ mod chunks;
 mod message;
 mod proof;
 mod records;
+mod summaries;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,7 +18,7 @@ use driftnet_node::{Node, Notice, wire::Digest};
 use driftnet_release::{BoatId, Part};
 
 pub use self::message::{Message, Priority};
-use self::{chunks::Exchange, proof::Proof, records::Records};
+use self::{chunks::Exchange, proof::Proof, records::Records, summaries::Summaries};
 pub(crate) use self::{
     message::{ArchiveMessage, Body, ClockReading, PIECE, Standing},
     records::{fingerprint, in_verifiable_order},
@@ -62,6 +63,7 @@ pub(crate) struct Backhaul {
 struct Peer {
     standing: Option<Standing>,
     records: Records,
+    summaries: Summaries,
     /// The last digest that the peer has sent, and the last that it has been sent.
     digest: Option<Digest>,
     digest_sent: Option<Digest>,
@@ -143,6 +145,7 @@ impl Backhaul {
                 peer.records.handle_record(now, node, bytes);
             }
             Body::Digest(digest) => peer.digest = Some(digest),
+            Body::Summary(signed) => peer.summaries.handle(signed),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
                 peer.proof.iter_mut().for_each(|it| it.handle_list(node.ledgers().trust(), &bytes));
@@ -224,8 +227,9 @@ impl Peer {
         self.proof.as_ref().is_none_or(|proof| proof.stands(node.ledgers().trust()))
     }
 
-    fn review(&mut self, now: Time, node: &Node, out: &mut Outbox, id: BoatId) {
+    fn review(&mut self, now: Time, node: &mut Node, out: &mut Outbox, id: BoatId) {
         self.records.review(node, out, id);
+        self.summaries.review(node, out, id);
         let digest = node.ledgers().digest();
         if self.digest_sent.replace(digest) != Some(digest) {
             out.send(id, Body::Digest(digest));
