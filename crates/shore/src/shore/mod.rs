@@ -41,7 +41,11 @@ use self::{
     rollout::Judging,
     tracks::OtherTracks,
 };
-pub use self::{cluster::Patience, desk::Listed, recovery::notes_of_restore};
+pub use self::{
+    cluster::Patience,
+    desk::Listed,
+    recovery::{Bookmark, notes_of_restore},
+};
 use crate::{
     backhaul::Backhaul,
     delivery::Tracker,
@@ -253,6 +257,7 @@ impl Shore {
                 || self.on_any_track(Self::repeat_rollback)
                 || self.on_any_track(Self::send_committed_stage)
                 || self.on_any_track(Self::log_withdrawals)
+                || self.on_any_track(Self::pause_unknown_holdback)
                 || self.sign_next_order())
         {
             return;
