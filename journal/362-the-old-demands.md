@@ -20,7 +20,7 @@ The outside check's excuses were taken out in a copy, which then judged the twel
 | The swarm's storms | A storm may fall on the last release, and recalls nothing. | 21 mixed stories, with storms drawn by the old rule but other dice, had no complaint. Earlier, 9 of 300 had failed. | **Open.** That release is staged for every boat at once, where any fall recalls. `a_storm_in_the_soak_of_a_release_that_was_staged_for_every_boat_…` is the expected failure. |
 | The swarm's seed 3000000039 | It settles in 1,800 s. | 2,644 s. | **Open.** It is excused only if it settles before its story ends. |
 | Outside check: a late sickness | A recall in 330 s with no holdback. | Not played. | Already restored, as `…_is_recalled_with_no_holdback`. |
-| Outside check: a healthy stage | No boat is missing from a stage of under nine. | No record breaks it in 40 cases. But a simulated stage of five passes with one dead canary, and no other is drawn. | **Open,** as `a_stage_of_five_passes_only_once_five_boats_have_run_the_release`, with a floor of four. The checker keeps the figure of promise 268. |
+| Outside check: a healthy stage | No boat is missing from a stage of under nine. | No record breaks it in 40 cases. But a simulated stage of five passes with one dead canary, and no other is drawn. | Since [partly fixed](bugs/6.132-a-stage-of-five-passes-with-a-dead-canary.md). The checker keeps the figure of promise 268. |
 | Outside check: an unhealthy boat | Kills excuse nothing. | Four cases in 9411, each after three kills or more. | The old test was wrong, since the manual counts crashes as faults. But two kills were too few. It now takes three. |
 | Outside check: a rollout in the calm | 120 s, even beside a false shore. | 155 s and 140 s, and 9408 missed even 240 s. With no false shore, 9409 missed 120 s. | **Open,** with no expected failure. The checker's 240 s is its ceiling. |
 | Outside check: shore's last view | It has each boat's true version, even beside a false shore. | 28 stale views, in four of the six such records. | **Open,** with no expected failure. `is_dated` stays. |

@@ -863,7 +863,7 @@ Six of the twelve failed. They shared 32 cores with other work, and the machine'
 | | | b11 was stopped twice by deputies. | The check misread them. That there were two is 1.102. |
 
 **The silent boats of 9412.** That run has no `health`, so the load does not explain them. Shore had no report of them since its restart, in a run whose false shore swallows reports, and group mates must have named them as lost.
-The relay replays single frames at distant stations, and `listen_for_mates` takes one frame as proof that a mate was in range. We take that for the cause, but have not shown it by a run without replays.
+The relay replays single frames at distant stations, and `listen_for_mates` takes one frame as proof that a mate was in range. We take that for the cause, but have not shown it by a run without replays. It is [since fixed](bugs/6.133-one-frame-makes-a-mate.md).
 
 ### What changed in the check after these runs
 

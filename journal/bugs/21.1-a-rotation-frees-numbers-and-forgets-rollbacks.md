@@ -20,4 +20,4 @@ options and what is left.
 forbidden versions. It now stays there, and a boat is cleared only by a report from after the withdrawal. A rollback of the
 second release needs new reports from all. The test is
 `a_boat_on_a_withdrawn_version_stays_listed_whatever_becomes_of_the_next_with_its_number`. A report names only the number, so
-a boat that hears a later list before it hears the rotation is cleared that much too soon.
+the boat must also [show that it has the rotation](6.77-a-reused-number-clears-a-boat.md).

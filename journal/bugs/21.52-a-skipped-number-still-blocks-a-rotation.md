@@ -7,6 +7,12 @@
 
 **Cause.** The fix of 21.40 excuses only the numbers that a rotation has marked.
 
-**No fix was attempted.** The export would have to say that it is shore's, or carry shore's list of releases.
+**Fix.** `publish` knows such a number from its list of releases. It now copies that line to the list beside the release key,
+and `rotate` reads the list in the fleet's folder.
 
-**Test.** `a_number_that_a_rotation_voided_blocks_a_later_rotation`, in `verify/open-bugs`, is expected to fail.
+**Test.** `nor_is_one_that_was_published_after_the_rotations_export`, in `daemons`. It fails without the fix.
+
+**What is left.** The fix does not reach a fleet that publishes with a key kept elsewhere, since `rotate` talks to no station.
+The records alone cannot tell: an export with a skipped number has the same gap as a boat's that has forgotten a live release.
+The export would have to carry shore's list, which is a change of format.
+`a_number_that_a_rotation_voided_blocks_a_later_rotation`, in `verify/open-bugs`, is expected to fail.

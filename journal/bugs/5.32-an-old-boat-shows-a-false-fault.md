@@ -8,6 +8,7 @@ fault. The verdict was not affected.
 **Cause.** A new shore always signs the score into a stage, and an old boat complains of each watched metric that it
 lacks.
 
-**No fix was attempted.** It ends when the boat is upgraded.
+**Fix.** Shore leaves that complaint out of its view if the boat gives every metric that the newest stage needs. It cannot go
+by the boat's version, because the complaint is the same whoever makes it, and is true when a stage needs the score.
 
-**Test.** `an_old_boat_with_only_named_metrics_shows_a_false_fault`, in `verify/open-bugs`, is expected to fail.
+**Test.** `a_score_that_no_stage_needs_is_not_shown_as_missing`, in `parts`. It fails without the fix.

@@ -12,6 +12,11 @@ The entries of 0.2.0 do not have them, and neither does that of a stage which sh
 
 **Test.** `the_advice_to_stage_again_names_the_labels_and_the_exclusions`, in `daemons`. It fails without the fix.
 
-**What is left.** At such a shore, a `stage` that leaves those options out still goes to the whole fleet. To mend that,
-shore must enter the labels of the stages that it holds before it takes a rotation. That has not been tried.
-`test_a_rotation_loses_the_labels_that_an_old_shore_staged`, in `verify/open-bugs`, is expected to fail.
+**The rest.** At such a shore, a `stage` that left those options out still went to the whole fleet. A rotation's entry now
+has the labels and the exclusions of each version that keeps its release and loses all its stages, for the newest eight of a
+track. They apply wherever no order has named others. The soak and the drops are left out on purpose, since the stages may be
+a thief's, and a thief's labels can only keep the version from boats.
+
+`the_labels_and_exclusions_of_a_stage_outlast_the_rotation_that_voids_it_and_its_rules_do_not`, in `parts`, fails without this.
+
+**Cost.** If a thief was the first to stage a version, and gave it labels, it must be published again to reach other boats.

@@ -12,6 +12,10 @@ operator who promoted that stage did without its boat.
 
 **Test.** `the_last_stage_awaits_a_boat_that_was_pinned_just_before_it`, in `parts`. It fails without the fix.
 
-**What is left.** A pin is still ignored if the rollout has no stage left to sign, or if the stage of 100% is given by hand.
-A refusal would have to spare an order that is only repeated, and another stage of the same share has no room for a further
-boat. Neither has been tried. `a_rollout_with_no_stage_left_awaits_a_newly_pinned_boat`, in `parts`, is expected to fail.
+**The rest.** A stage of 100% that is given by hand now has its new pins too. A rollout with no stage left to sign is refused if
+it has a pin that no signed stage has, which spares an order that is only repeated. We did not have shore sign another stage
+of the same share, since that has no room for a further boat.
+
+Both tests failed first: `a_stage_for_everyone_by_hand_awaits_its_pinned_boat` and
+`a_pin_is_refused_if_no_stage_is_left_to_await_it_unless_the_order_is_a_repeat`. The random orders of
+`whatever_orders_and_restarts_come_each_stage_has_what_was_last_named` no longer include the one that is now refused.

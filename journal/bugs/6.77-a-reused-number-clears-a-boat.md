@@ -8,7 +8,12 @@ the boat only heard, and then it was only heard. The upgraded shore took it off 
 **Cause.** A report names the number that a boat runs, and not the release. For a reused number, shore takes any report that
 names a later list as proof ([21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md)).
 
-**Why it is open.** No fix has been tried. If that proof were simply dropped, every boat on the fix would stay listed. Shore
-needs a sign in the report that the boat has the rotation.
+**Fix.** A report already names the stages that its boat keeps baselines for, and a boat can take a stage of the new release
+only once it has the rotation. So a boat that runs the number is cleared only if it names such a stage that includes it, or
+if shore has seen it drop the number. A boat that is about to switch to the number must name any of those stages. No format
+changes, so this holds for boats on 0.2.0 too.
 
-**Test.** `test_a_reused_number_clears_a_boat_on_the_withdrawn_release`, in `verify/open-bugs`, is expected to fail.
+**Cost.** A boat on the new release is listed again if a later rotation voids that release's stages, until it is staged anew.
+After a restart of shore, a boat that is still downloading an unstaged release with a reused number is listed until it has it.
+
+**Test.** `a_boat_that_names_a_reused_number_must_show_that_it_means_the_new_release`, in `parts`. It fails without the fix.

@@ -101,3 +101,21 @@ fn a_gateway_gets_the_summary_of_the_rollbacks_whether_or_not_it_was_away() {
         harbour.wait_until("the gateway has it", || summary(&harbour, "auk") == summary(&harbour, "shore"));
     }
 }
+
+/// An open bug: journal/bugs/2.140.
+#[test]
+#[should_panic(expected = "the bundle had no summary")]
+fn so_does_a_boat_that_only_gets_bundles() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    for version in 2..4 {
+        harbour.publish(version);
+        harbour.at_shore(&format!("rollback {version}"));
+    }
+    harbour.wait_until("shore has signed a summary", || harbour.path("shore/data/summary").exists());
+    harbour.at_shore("export bundle");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("auk");
+    harbour.ok("import bundle --config auk/driftnet.toml");
+    assert!(harbour.path("auk/data/summary").exists(), "the bundle had no summary");
+}

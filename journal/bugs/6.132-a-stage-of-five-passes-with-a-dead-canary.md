@@ -1,0 +1,21 @@
+# A stage of five passes with one dead canary
+
+**Found by** [the audit of the old demands](../362-the-old-demands.md).
+
+**How it showed.** One of five canaries died as the stage began. The other four were well, and the rollout went on to 25%.
+
+**Cause.** One fallen boat does not hold up a stage of five, so that one captured boat cannot. Shore drew more boats only for
+a stage in doubt.
+
+**Fix.** If a stage of under nine is otherwise healthy, and a canary's neighbours have lost it, shore draws another in its
+place and gives that its soak. A liar so gains one soak, and no more.
+
+**Measured** with `driftnet-lab verdicts --past --seed 5001 --rollouts 150 --boats 12,30,100,200`:
+
+FIGURES
+
+**Test.** `a_stage_of_five_passes_only_once_five_boats_have_run_the_release`, in `parts`, which was an expected failure.
+
+**What is left.** Four of five still pass if shore cannot draw, as under a gate, or if the soak ends before the two minutes that
+show a silence. Until then a dead canary looks like a captured one that keeps quiet, so to wait for it would let one boat hold
+up every small stage. `a_gated_stage_of_five_is_not_healthy_with_a_dead_canary` is expected to fail.
