@@ -258,6 +258,17 @@ impl<R: Read> BundleReader<R> {
     }
 }
 
+/// Reads a bundle up to its first delta or its end, and returns whether it has a delta. Nothing is verified.
+pub fn has_a_delta(mut input: impl Read) -> Result<bool> {
+    read(&mut input, LABEL.len())?;
+    loop {
+        match read_entry(&mut input)?.0 {
+            CHARTER | RECORD => {}
+            kind => return Ok(kind != END),
+        }
+    }
+}
+
 fn read_entry(input: &mut impl Read) -> Result<(u8, Bytes)> {
     let head = read(input, 5)?;
     let len = u32::from_le_bytes([head[1], head[2], head[3], head[4]]) as usize;

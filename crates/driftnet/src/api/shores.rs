@@ -32,7 +32,7 @@ use tokio_rustls::TlsConnector;
 
 use super::{
     CONTROL_PATH, Problem, TokenSecret,
-    bodies::{BodyReader, BodyWriter, wait},
+    bodies::{BodyReader, BodyWriter, LARGEST_WRITE, wait},
     timers, trust,
 };
 use crate::control::{Call, Denied, Reply, Request, Who, wire};
@@ -182,14 +182,16 @@ impl Shores {
             {
                 return Ok(greeted);
             }
+            let anew =
+                || async { Link::open(url.clone(), tls.clone(), bearer.parse()?).await?.greet().await };
             // A shore that has no room closes some connections before they can show their tokens.
             for _ in 1..GREETINGS {
-                match Link::open_and_greet(url.clone(), tls.clone(), bearer.parse()?).await {
+                match anew().await {
                     Err(error) if is_hang_up(&error) => sleep(timers::GREETING_RETRY_DELAY).await,
                     greeted => return greeted,
                 }
             }
-            Link::open_and_greet(url, tls, bearer.parse()?).await
+            anew().await
         };
         async move {
             timeout(time_limit, greeting)
@@ -250,11 +252,7 @@ fn none_answers(mut failures: Vec<Error>) -> Error {
 }
 
 impl Link {
-    async fn open_and_greet(
-        url: ShoreUrl,
-        tls: TlsConnector,
-        authorization: HeaderValue,
-    ) -> Result<(Self, bool)> {
+    async fn open(url: ShoreUrl, tls: TlsConnector, authorization: HeaderValue) -> Result<Self> {
         let host = url.0.host().trim_matches(['[', ']']).to_owned();
         let socket = TcpStream::connect((host.as_str(), url.0.port_u16().unwrap_or(443))).await?;
         socket.set_nodelay(true)?;
@@ -268,7 +266,7 @@ impl Link {
         let stream = tls.connect(ServerName::try_from(host)?, socket).await.map_err(explain_handshake)?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        Self { url, authorization, sender }.greet().await
+        Ok(Self { url, authorization, sender })
     }
 
     async fn greet(mut self) -> Result<(Self, bool)> {
@@ -350,5 +348,38 @@ impl FromStr for ShoreUrl {
 impl fmt::Display for ShoreUrl {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "https://{}", self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+    use crate::api::certificate;
+
+    /// The 300 s for a reply begin when the last byte is written. At 2 kB/s, 400 kB take 200 s more to arrive.
+    #[test]
+    fn little_of_an_upload_is_still_unsent_when_the_wait_for_its_reply_begins() {
+        let authority = certificate::Authority::from_seed(b"shore").unwrap();
+        let shores = Shores::new(Vec::new(), TokenSecret::random(authority.pin())).unwrap();
+        let tls = authority.issue(vec!["127.0.0.1".into()]).unwrap().server_config().unwrap();
+        let (link, _deaf_shore) = shores.runtime.block_on(async {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_recv_buffer_size(4096).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let listener = socket.listen(1).unwrap();
+            let url = format!("https://{}", listener.local_addr().unwrap()).parse().unwrap();
+            let link = tokio::spawn(Link::open(url, shores.tls.clone(), HeaderValue::from_static("")));
+            let shore = TlsAcceptor::from(Arc::new(tls)).accept(listener.accept().await.unwrap().0).await;
+            (link.await.unwrap().unwrap(), shore.unwrap())
+        });
+        let (who, patience) = (Who::User(String::new()), Default::default());
+        let call = Call { track: TrackName::DEFAULT, who, request: Request::Submit, patience };
+        let mut bundle = io::BufReader::with_capacity(LARGEST_WRITE, io::repeat(0).take(50_000_000));
+        assert!(shores.exchange(link, &call, &mut bundle, &mut io::sink(), Duration::from_secs(2)).is_err());
+        let unsent = 50_000_000 - bundle.get_ref().limit();
+        assert!(unsent < 400_000, "{unsent}");
     }
 }

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 
 use super::{quantities, terminal::live_line, timers};
 use crate::{
-    control::{Denied, Refused},
+    control::{Client, Denied, Refused},
     status::words,
 };
 
@@ -58,29 +58,37 @@ impl AddresseeArgs {
     }
 }
 
-/// Looks until no boat is `awaited`, or until the time is up. Returns what was last seen, and the exit code. The wait outlasts a restart of shore.
+/// The client with which a command that has this `--timeout` gives its order.
+pub fn for_the_order(shore: Client, timeout: Option<Duration>) -> Client {
+    timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_BOAT_ORDER_TIMEOUT)))
+}
+
+/// Brings `seen` up to date until no boat is `awaited`, or until the time is up, and returns the exit code. `look` gets a
+/// client that waits only for the time that is left. The wait outlasts a restart of shore.
 pub fn wait<T>(
-    mut seen: T,
+    shore: &Client,
+    seen: &mut T,
     limit: Duration,
-    mut look: impl FnMut() -> Result<T>,
+    look: impl Fn(&Client, &mut T) -> Result<()>,
     awaited: impl Fn(&T) -> usize,
-) -> Result<(T, ExitCode)> {
+) -> Result<ExitCode> {
     let (began, line) = (Instant::now(), live_line());
-    while let count @ 1.. = awaited(&seen) {
-        if began.elapsed() >= limit {
-            return Ok((seen, TIMED_OUT.into()));
+    while let count @ 1.. = awaited(seen) {
+        let left = limit.saturating_sub(began.elapsed());
+        if left.is_zero() {
+            return Ok(TIMED_OUT.into());
         }
         line.set_message(format!("Waiting for {}", words::boats(count)));
         thread::sleep(timers::ANSWER_POLL_INTERVAL);
-        match look() {
-            Ok(latest) => seen = latest,
+        let left = left.clamp(timers::ANSWER_POLL_INTERVAL, timers::MIN_BOAT_ORDER_TIMEOUT);
+        match look(&shore.with_timeout(left), seen) {
             Err(error) if error.is::<Denied>() || error.is::<Refused>() => {
                 return Err(error.context(crate::Unfinished(
                     "the order stands, but its answers cannot be followed".into(),
                 )));
             }
-            Err(_) => {}
+            _ => {}
         }
     }
-    Ok((seen, ExitCode::SUCCESS))
+    Ok(ExitCode::SUCCESS)
 }

@@ -18,7 +18,7 @@ use super::{
     quantities::duration,
     timers,
 };
-use crate::{Unfinished, status::words};
+use crate::{Unfinished, control::Client, status::words};
 
 #[derive(Args)]
 pub struct Hold {
@@ -60,8 +60,8 @@ impl Hold {
     }
 
     fn order(self, format: Format) -> Result<ExitCode> {
-        let (shore, whom, on_every_track) =
-            (self.station.client()?, self.boats.parse()?, self.station.track().is_none());
+        let shore = addressees::for_the_order(self.station.client()?, self.timeout);
+        let (whom, on_every_track) = (self.boats.parse()?, self.station.track().is_none());
         let fleet = shore.order(driftnet_shore::Order::Hold {
             boats: whom.clone(),
             length: self.lease,
@@ -69,16 +69,15 @@ impl Hold {
         })?;
         let mut answers = Answers::awaited(&fleet, &whom, self.lease)?;
         let boats: Vec<_> = whom.among(&fleet).map(|it| it.name.as_str()).collect();
-        let first = answers.clone();
-        let look = || {
+        let look = |shore: &Client, answers: &mut Answers| {
             let tracks = if on_every_track { shore.every_status()? } else { vec![shore.status()?] };
             answers.take_in(&Vec::from_iter(tracks.into_iter().filter_map(|track| track.fleet)));
-            Ok(answers.clone())
+            Ok(())
         };
         let limit =
             self.timeout.unwrap_or(if self.wait { Duration::MAX } else { timers::HOLD_CONFIRM_TIMEOUT });
-        let (Answers { awaited, replaced }, code) =
-            addressees::wait(first, limit, look, |it| it.awaited.len())?;
+        let code = addressees::wait(&shore, &mut answers, limit, look, |it| it.awaited.len())?;
+        let Answers { awaited, replaced } = answers;
         ensure!(
             replaced.is_empty(),
             Unfinished(format!(
@@ -106,7 +105,7 @@ impl Hold {
 }
 
 /// What has become of one order from shore. A boat has confirmed it only by a report that names its number.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Answers {
     /// The boats that have yet to do so, each with that number.
     awaited: BTreeMap<String, u32>,

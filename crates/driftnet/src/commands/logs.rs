@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::Unconfirmed;
 use driftnet_release::{BoatId, printable};
-use driftnet_shore::{Addressees, BoatView, FleetView, Order, Refusal};
+use driftnet_shore::{Addressees, BoatLog, BoatView, FleetView, Order, Refusal};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -57,7 +57,7 @@ impl Logs {
         if self.saved {
             return format.print(&saved(&shore, &whom)?).map(|()| ExitCode::SUCCESS);
         }
-        let asked_at = Instant::now();
+        let (shore, asked_at) = (addressees::for_the_order(shore, Some(self.timeout)), Instant::now());
         let fleet = match shore.order(Order::Logs(whom.clone())) {
             // The request is out, and a log counts only once it has come.
             Err(error) if error.is::<Unconfirmed>() => look(&shore).context(error)?,
@@ -66,11 +66,24 @@ impl Logs {
         let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
         let names: Vec<_> = whom.among(&fleet).map(|boat| boat.name.clone()).collect();
         let awaited = |fleet: &FleetView| {
-            fleet.boats.iter().filter(|it| it.log_awaited && boats.contains(&it.id)).count()
+            let named = fleet.boats.iter().filter(|it| boats.contains(&it.id));
+            Vec::from_iter(named.filter(|it| it.log_awaited).map(|it| it.id))
         };
-        let (fleet, code) = addressees::wait(fleet, self.timeout, || look(&shore), awaited)?;
-        let logs = read(&shore, &fleet, &boats)
+        let logs = shore
+            .boat_logs(boats.clone())
             .context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
+        // The logs are read as they come, so that nothing is left to ask once the time is up.
+        let take_in = |shore: &Client, (fleet, logs): &mut (FleetView, Vec<BoatLog>)| {
+            let latest = look(shore)?;
+            if awaited(&latest) != awaited(fleet) {
+                *logs = shore.boat_logs(boats.clone())?;
+            }
+            *fleet = latest;
+            Ok(())
+        };
+        let mut seen = (fleet, logs);
+        let code = addressees::wait(&shore, &mut seen, self.timeout, take_in, |it| awaited(&it.0).len())?;
+        let logs = SavedLogs::new(&seen.0, &boats, &seen.1);
         // A request can end without a log here, as when only another shore got it. Ages are in whole seconds.
         let is_new =
             |log: &SavedLog| log.received_s_ago.is_some_and(|age| age <= asked_at.elapsed().as_secs() + 1);
@@ -95,23 +108,24 @@ pub fn saved(shore: &Client, whom: &Addressees) -> Result<SavedLogs> {
         !boats.is_empty(),
         "that picks no boat; `driftnet status --boats` shows the boats and their labels"
     );
-    read(shore, &fleet, &boats)
+    Ok(SavedLogs::new(&fleet, &boats, &shore.boat_logs(boats.clone())?))
 }
 
 fn look(shore: &Client) -> Result<FleetView> {
     shore.status()?.fleet.context(NOT_SHORE)
 }
 
-fn read(shore: &Client, fleet: &FleetView, boats: &BTreeSet<BoatId>) -> Result<SavedLogs> {
-    let logs = shore.boat_logs(boats.clone())?;
-    let logs: BTreeMap<_, _> = logs.iter().map(|log| (log.boat, log)).collect();
-    let saved = |boat: &BoatView| SavedLog {
-        boat: boat.name.clone(),
-        awaited: boat.log_awaited,
-        received_s_ago: logs.get(&boat.id).map(|log| fleet.unix_s.saturating_sub(log.unix_s)),
-        text: logs.get(&boat.id).map(|log| printable(&log.text)),
-    };
-    Ok(SavedLogs { logs: fleet.boats.iter().filter(|boat| boats.contains(&boat.id)).map(saved).collect() })
+impl SavedLogs {
+    fn new(fleet: &FleetView, boats: &BTreeSet<BoatId>, logs: &[BoatLog]) -> Self {
+        let logs: BTreeMap<_, _> = logs.iter().map(|log| (log.boat, log)).collect();
+        let saved = |boat: &BoatView| SavedLog {
+            boat: boat.name.clone(),
+            awaited: boat.log_awaited,
+            received_s_ago: logs.get(&boat.id).map(|log| fleet.unix_s.saturating_sub(log.unix_s)),
+            text: logs.get(&boat.id).map(|log| printable(&log.text)),
+        };
+        Self { logs: fleet.boats.iter().filter(|boat| boats.contains(&boat.id)).map(saved).collect() }
+    }
 }
 
 /// Each of a boat's lines begins with its name and a bar, so that none can pass for another boat's or for this program's.

@@ -8,8 +8,10 @@ use std::time::Duration;
 pub(super) const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long `hold` waits by default, which lets a boat that is in contact confirm.
 pub(super) const HOLD_CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
-/// However short `--timeout` is, shore has this long to confirm the order.
+/// However short `--timeout` is, shore has this long to confirm the order of `rollout`.
 pub(super) const MIN_ORDER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for `hold` and `logs`, where a short `--timeout` only means that the boats are not waited for.
+pub(super) const MIN_BOAT_ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a rollback waits to learn how many boats it will change.
 pub(super) const REVERT_COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a command waits for a restored shore to meet a boat. An order to stage waits as long.

@@ -1,9 +1,10 @@
 //! Finds private keys in a model by their content, whatever the file is called and wherever in it they lie.
 //!
-//! The search guards against a slip, such as publishing the folder that holds the keys. It looks inside archives and
-//! compressed files, but cannot see into encrypted ones.
+//! The search guards against a slip, such as publishing the folder that holds the keys. It looks inside archives,
+//! compressed files and base64, but cannot see into encrypted files.
 
 mod der;
+mod encoded;
 mod packed;
 mod pgp;
 
@@ -22,7 +23,7 @@ struct Pattern {
     confirm: fn(&[u8]) -> bool,
 }
 
-const PATTERNS: [Pattern; 7] = [
+const PATTERNS: [Pattern; 8] = [
     Pattern {
         name: "a token for shore's API",
         mark: crate::api::TokenSecret::PREFIX,
@@ -32,6 +33,12 @@ const PATTERNS: [Pattern; 7] = [
     Pattern { name: "a dashboard's token", mark: "http://", confirm: is_dashboard_link },
     Pattern { name: "a private key", mark: "PRIVATE KEY-----", confirm: is_pem_body },
     Pattern { name: "a private key", mark: "PRIVATE KEY BLOCK-----", confirm: is_pem_body },
+    // OpenSSH's binary form. The name of its cipher follows.
+    Pattern {
+        name: "a private key",
+        mark: "openssh-key-v1",
+        confirm: |rest| matches!(rest, [0, 0, 0, 0, 4, b'n', b'o', b'n', b'e', 0, ..]),
+    },
     // As gpg keeps one in its own folder.
     Pattern {
         name: "a private key",
@@ -70,6 +77,7 @@ fn find_in(bytes: &[u8]) -> Option<&'static str> {
     find_in_text(bytes)
         .or_else(|| find_in_utf16(bytes))
         .or_else(|| is_binary_key().then_some("a private key"))
+        .or_else(|| encoded::find(bytes, find_in))
 }
 
 /// Windows saves text so. In either byte order, a zero stands between the letters of a mark.
@@ -108,7 +116,7 @@ fn is_pem_body(rest: &[u8]) -> bool {
     ["Proc-Type:", "Version:", "Comment:", "Charset:"]
         .iter()
         .any(|header| line.starts_with(header.as_bytes()))
-        || line.len() - skip(line, |byte| byte.is_ascii_alphanumeric() || b"+/".contains(byte)).len() >= 40
+        || encoded::digits_in_front(line) >= encoded::SHORTEST_LINE
 }
 
 /// In JSON and XML a line ends in an escape, and in a list of lines in a quote and a comma.

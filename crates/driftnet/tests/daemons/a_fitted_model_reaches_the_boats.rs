@@ -90,9 +90,28 @@ fn another_base_is_named_though_the_delta_is_within_its_budget() {
     harbour.start("shore");
     (2..=3).for_each(|version| train(&harbour, version));
     harbour.ok("fit model3 --base-model model2 --budget 80kB --out fitted");
-    harbour.at_shore("publish fitted --key fleet/release.key");
-    let said = harbour.warnings("publish fitted --version 9 --dry-run --config shore/driftnet.toml");
+    let mut nearly = fs::read(harbour.path("model2/w.safetensors")).unwrap();
+    let last_weight = nearly.len() - 4;
+    nearly[last_weight] ^= 1;
+    fs::write(harbour.path("model2/w.safetensors"), nearly).unwrap();
+    harbour.at_shore("publish model2 --key fleet/release.key");
+    let dry_run = "publish fitted --dry-run --json --config shore/driftnet.toml";
+    let said = harbour.warnings(dry_run);
     assert!(said.contains("fitted to another base than version 2"), "{said}");
+    let preview: Value = serde_json::from_str(&harbour.ok(dry_run)).unwrap();
+    assert!(preview["delta_bytes"].as_u64().unwrap() <= 80_000, "{preview}");
+}
+
+#[test]
+fn no_older_base_is_advised_once_the_fitted_weights_are_published() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    (2..=3).for_each(|version| train(&harbour, version));
+    harbour.at_shore("publish model2 --key fleet/release.key");
+    harbour.at_shore("fit model3 --budget 80kB --out fitted");
+    harbour.at_shore("publish fitted --key fleet/release.key");
+    fs::write(harbour.path("fitted/name"), "new labels").unwrap();
+    assert_eq!(harbour.warnings("publish fitted --dry-run --config shore/driftnet.toml"), "");
 }
 
 #[test]

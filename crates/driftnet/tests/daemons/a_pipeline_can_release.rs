@@ -130,6 +130,34 @@ fn a_timeout_holds_though_shore_is_frozen_before_the_order() {
     assert!(start.elapsed().as_secs() < 55);
 }
 
+/// A command that waited for a frozen shore as long as for any other reply would take 300 s.
+#[test]
+fn so_do_those_of_hold_and_logs_before_the_order_and_after_it() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    let timed = |line: &str| {
+        let start = std::time::Instant::now();
+        (harbour.run(&format!("{line} --timeout 20s {SHORE}")).status.code(), start.elapsed().as_secs())
+    };
+    let lines = ["hold 1h auk --wait", "logs auk"];
+    let ends = thread::scope(|scope| {
+        let waiting = lines.map(|line| scope.spawn(move || timed(line)));
+        harbour.wait_until("shore has both orders", || {
+            let auk = harbour.status("shore")["fleet"]["boats"][0].take();
+            auk["log_awaited"] == true && !auk["hold_order"].is_null()
+        });
+        // This gives both commands time to begin their waiting.
+        harbour.at_shore("token create later --role view");
+        harbour.signal("shore", Signal::STOP);
+        let ordering = lines.map(|line| scope.spawn(move || timed(line)));
+        [waiting, ordering].map(|commands| commands.map(|it| it.join().unwrap()))
+    });
+    assert!(ends.as_flattened().iter().all(|&(_, took_s)| took_s < 200), "{ends:?}");
+    // On a slow machine, shore may freeze before it has told a command all about its order.
+    assert!(ends[0].iter().all(|(code, _)| matches!(code, Some(4 | 7 | 8))), "{ends:?}");
+    assert!(ends[1].iter().all(|&(code, _)| code == Some(7)), "{ends:?}");
+}
+
 #[test]
 fn a_withdrawn_version_counts_as_recalled_and_its_successor_does_not() {
     let harbour = Harbour::running(&["auk"]);

@@ -125,3 +125,54 @@ fn nor_in_der_or_in_utf16() {
         harbour.ok(&found);
     }
 }
+
+#[test]
+fn nor_as_strings_of_source_code_or_in_base64() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.write_model(2);
+    let base64 = |bytes: &[u8], width: usize| {
+        let digits = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, bytes);
+        Vec::from_iter(digits.as_bytes().chunks(width).map(String::from_utf8_lossy)).join("\n")
+    };
+    let pem = |kind: &str, key: &[u8]| {
+        format!("-----BEGIN {kind}-----\n{}\n-----END {kind}-----\n", base64(key, 64))
+    };
+    let forms = |pem: &str| {
+        let lines = [
+            ("    '", "\\n'\n"),
+            ("  \"", "\\n\" \\\n"),
+            ("\t\"", "\\n\" +\r\n"),
+            ("        text.append(b\"", "\");\n"),
+            ("# ", "\n"),
+            ("echo ", " >>key\n"),
+        ];
+        let source = lines.map(|(left, right)| pem.lines().map(|it| [left, it, right].concat()).collect());
+        let wrapped =
+            [64, 76, 9999].map(|width| format!("client-key-data: {}\n", base64(pem.as_bytes(), width)));
+        let twice = base64(wrapped[2].as_bytes(), 9999);
+        source.into_iter().chain(wrapped).chain([twice])
+    };
+    let ed25519 = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let rsa = [
+        &b"\x30\x82\x04\xa4\x02\x01\0\x02\x82\x01\x01\0\xc0"[..],
+        &noise(3, 255),
+        b"\x02\x03\x01\0\x01",
+        &noise(4, 900),
+    ];
+    let ssh = [&b"openssh-key-v1\0\0\0\0\x04none\0\0\0\x04none"[..], &noise(3, 200)];
+    let keys = [
+        rcgen::KeyPair::generate().unwrap().serialize_pem(),
+        ed25519.serialize_pem(),
+        pem("RSA PRIVATE KEY", &rsa.concat()),
+        pem("OPENSSH PRIVATE KEY", &ssh.concat()),
+    ];
+    let own = [76, 9999].map(|width| base64(harbour.read("fleet/release.key").as_bytes(), width));
+    for text in keys.iter().flat_map(|key| forms(key)).chain(own) {
+        fs::write(harbour.path("model2/settings"), text).unwrap();
+        harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
+    }
+    let harmless = [ed25519.public_key_pem(), pem("PICTURE", &noise(5, 300_000))];
+    fs::write(harbour.path("model2/settings"), String::from_iter(harmless.iter().flat_map(|it| forms(it))))
+        .unwrap();
+    harbour.ok("new-fleet other --model model2");
+}

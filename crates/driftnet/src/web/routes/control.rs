@@ -1,10 +1,12 @@
 //! The route behind `--shore`. It carries the control socket's own messages, so every command works through it.
 
+use std::io::Read;
+
 use axum::body::Body;
 use driftnet_shore::Patience;
 use tokio::task;
 
-use super::transfers::upload;
+use super::transfers::{sort, upload};
 use crate::{
     control::{Call, Request, wire},
     panics,
@@ -21,11 +23,15 @@ pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpE
     let mut input = upload(body);
     let read_call = move || wire::receive(&mut input, LARGEST_JSON as u32).map(|call| (call, input));
     // The token says who is calling, whatever the call claims.
-    let (Call { track, request, patience, who: _ }, mut input) =
+    let (Call { track, request, patience, who: _ }, input) =
         task::spawn_blocking(|| panics::contain(read_call))
             .await??
             .map_err(|error| HttpError::bad_request(format!("{error:#}")))?;
-    let relay = holder.stream(lane(&request, patience), move |station, out| {
+    let (lane, mut input): (_, Box<dyn Read + Send>) = match request {
+        Request::Submit | Request::Amend => sort(input).await.map(|(lane, it)| (lane, Box::new(it) as _))?,
+        _ => (lane(&request, patience), Box::new(input)),
+    };
+    let relay = holder.stream(lane, move |station, out| {
         let reply = wire::in_pieces(out, |download| {
             station.on_track(track).with_patience(patience).relay(request, &mut input, download)
         })?;
@@ -43,9 +49,7 @@ fn lane(request: &Request, patience: Patience) -> Lane {
             Patience::Full => Lane::Wait,
         },
         Request::Order(order) => super::orders::lane(order),
-        Request::Submit | Request::Amend | Request::Delta(_) | Request::Model(_) | Request::Backup => {
-            Lane::Transfer
-        }
+        Request::Delta(_) | Request::Model(_) | Request::Backup => Lane::Transfer,
         _ => Lane::Question,
     }
 }

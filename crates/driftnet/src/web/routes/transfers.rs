@@ -1,6 +1,6 @@
 //! Bundles and models, which stream through shore and are never held in its memory whole.
 
-use std::io::Read;
+use std::io::{self, Cursor, Read};
 
 use axum::{
     body::Body,
@@ -9,15 +9,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use driftnet_release::{Release, Version};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, task};
 
 use super::orders::OfVersion;
 use crate::{
     api::bodies::BodyReader,
+    bundle::has_a_delta,
     commands::export::ExportContents,
     control::Request,
     web::{
-        site::{Holder, HttpError, Lane, MayAdminister, MayRelease, MayView, OnTrack},
+        site::{Holder, HttpError, LARGEST_JSON, Lane, MayAdminister, MayRelease, MayView, OnTrack},
         timers,
     },
 };
@@ -29,6 +30,36 @@ pub fn upload(body: Body) -> impl Read {
     BodyReader::new(Handle::current(), body, timers::STALL_TIMEOUT).take(LARGEST_UPLOAD)
 }
 
+/// Chooses a bundle's lane by its start, and returns the whole bundle again. A few records and no delta may be a
+/// rollback or a rotation, which must not wait behind the caller's transfers.
+pub async fn sort(bundle: impl Read + Send + 'static) -> Result<(Lane, impl Read + Send), HttpError> {
+    let look = move || {
+        let mut start = Recorded { input: bundle, copy: Vec::new() };
+        let lane = match has_a_delta(start.by_ref().take(LARGEST_JSON as u64)) {
+            Ok(false) => Lane::Urgent,
+            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::TimedOut) => {
+                return Err(HttpError::too_slow());
+            }
+            // The station says what is wrong with a damaged one.
+            Ok(true) | Err(_) => Lane::Transfer,
+        };
+        Ok((lane, Cursor::new(start.copy).chain(start.input)))
+    };
+    task::spawn_blocking(look).await?
+}
+
+/// Keeps a copy of all that is read.
+struct Recorded<R> {
+    input: R,
+    copy: Vec<u8>,
+}
+
+impl<R: Read> Read for Recorded<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.input.read(buffer).inspect(|&len| self.copy.extend(&buffer[..len]))
+    }
+}
+
 /// Hand shore a signed bundle, as `publish --out` writes it. This is safe to repeat. Role: release.
 #[utoipa::path(
     post, path = "/v1/releases", tag = "releases",
@@ -36,8 +67,8 @@ pub fn upload(body: Body) -> impl Read {
     responses((status = 204, description = "Shore has saved the bundle, and is passing it on."))
 )]
 pub async fn publish(MayRelease(holder): MayRelease, body: Body) -> Result<StatusCode, HttpError> {
-    let bundle = upload(body);
-    holder.ask(Lane::Transfer, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
+    let (lane, bundle) = sort(upload(body)).await?;
+    holder.ask(lane, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// A version's model, for `publish --base-model`. Role: release.

@@ -1,0 +1,59 @@
+//! Text in base64. A kubeconfig holds a whole key file so, and a program's source holds a key as strings, one to a line.
+
+use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
+
+/// A line of base64 is longer than this, and hardly any word is.
+pub(super) const SHORTEST_LINE: usize = 40;
+/// Two lines belong together if no more than this lies between them: quotes, an indent, and perhaps a function's name.
+const WIDEST_GAP: usize = 100;
+
+/// Decodes each passage of base64 in `bytes`, and has `search` look through it.
+pub(super) fn find<T>(bytes: &[u8], search: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+    let mut rest = bytes;
+    while let Some(passage) = next_passage(&mut rest) {
+        // A letter that stands just before the passage looks like a part of it.
+        let found = (0..4).map(|skipped| &passage[skipped..]).find_map(|digits| {
+            search(&STANDARD_NO_PAD.decode(&digits[..digits.len() / 4 * 4]).expect("whole groups of digits"))
+        });
+        if found.is_some() {
+            return found;
+        }
+    }
+    None
+}
+
+/// The digits of the next long lines that lie close together, and of the short one that ends them.
+fn next_passage(rest: &mut &[u8]) -> Option<Vec<u8>> {
+    *rest = &rest[next_line(rest)?..];
+    let mut passage = Vec::new();
+    loop {
+        let line = rest.split_off(..digits_in_front(rest))?;
+        passage.extend(line);
+        let near = &rest[..rest.len().min(WIDEST_GAP + SHORTEST_LINE)];
+        let Some(gap) = next_line(near).filter(|_| !rest.starts_with(b"=")) else {
+            let last = rest.trim_ascii_start();
+            passage.extend(&last[..digits_in_front(last)]);
+            return Some(passage);
+        };
+        *rest = &rest[gap..];
+    }
+}
+
+/// Where the first long line begins. This reads each stretch from its end, so it skips most bytes of a model's weights.
+fn next_line(bytes: &[u8]) -> Option<usize> {
+    let mut start = 0;
+    while let Some(other) = bytes.get(start..start + SHORTEST_LINE)?.iter().rposition(|&it| !is_digit(it)) {
+        start += other + 1;
+        // The letter of `\n` is no digit.
+        start += usize::from(bytes[start - 1] == b'\\' && matches!(bytes.get(start), Some(b'n' | b'r')));
+    }
+    Some(start)
+}
+
+pub(super) fn digits_in_front(bytes: &[u8]) -> usize {
+    bytes.iter().take_while(|&&byte| is_digit(byte)).count()
+}
+
+fn is_digit(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || b"+/".contains(&byte)
+}
