@@ -34,6 +34,10 @@ const WEIGHTS: [&str; 19] = [
     "weights",
 ];
 
+/// How the files begin that a trainer saves beside the weights, and with the same endings.
+const TRAINERS_STATE: [&str; 7] =
+    ["optimizer", "random_states", "rng_state", "scaler", "scheduler", "tokenizer", "training_args"];
+
 /// How the answers of a web server begin, when it refuses a download. These are in lower case.
 const ERROR_PAGES: [&str; 7] =
     ["<!doctype html", "<html", "<?xml", "{\"error\"", "entry not found", "not found", "404: not found"];
@@ -103,7 +107,13 @@ fn ensure_listed_shards(model: &dyn ModelSource, path: &str, place: &Range<u64>)
     let shards: BTreeSet<_> = shards.filter_map(Value::as_str).collect();
     // A download of only one format from a model hub often brings the index of another.
     let format = shards.first().map(|shard| extension(shard));
-    let formats: BTreeSet<_> = model.files().iter().map(|file| extension(&file.path)).collect();
+    let folder = Path::new(path).parent().unwrap_or(Path::new(""));
+    let may_be_weights = |file: &&ModelFile| {
+        let name = file.path.rsplit('/').next().unwrap_or_default();
+        Path::new(&file.path).starts_with(folder) && !TRAINERS_STATE.iter().any(|it| name.starts_with(it))
+    };
+    let formats =
+        BTreeSet::from_iter(model.files().iter().filter(may_be_weights).map(|it| extension(&it.path)));
     let has_weights = WEIGHTS.iter().any(|ending| formats.contains(*ending));
     if has_weights && format.is_some_and(|format| !formats.contains(&format)) {
         return Ok(());

@@ -85,6 +85,12 @@ fn view(old: &Tensor, new: &Tensor, is_transposed: bool) -> Option<View> {
     old.view(new.matrix()?, new.precision(), is_transposed).filter(|_| is_alike && new.varints.is_none())
 }
 
+/// Whether the two share half of the smaller one's places. A few numbers in a corner can be alike by chance.
+fn overlaps_enough(view: &View) -> bool {
+    let area = |[rows, columns]: [u32; 2]| u64::from(rows) * u64::from(columns);
+    area([0, 1].map(|axis| view.old[axis].min(view.new[axis]))) >= area(view.old).min(area(view.new)) / 2
+}
+
 /// The base's tensors, arranged for a search by likeness.
 struct Search<'a> {
     old: &'a [Tensor],
@@ -126,7 +132,8 @@ impl<'a> Search<'a> {
     ) -> impl Iterator<Item = (usize, View, &Sample)> {
         among.into_iter().flat_map(|old| [(old, false), (old, true)]).filter_map(
             move |(old, is_transposed)| {
-                Some((old, view(&self.old[old], new, is_transposed)?, self.samples[old].as_ref()?))
+                let view = view(&self.old[old], new, is_transposed).filter(overlaps_enough)?;
+                Some((old, view, self.samples[old].as_ref()?))
             },
         )
     }

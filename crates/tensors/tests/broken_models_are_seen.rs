@@ -81,6 +81,19 @@ fn what_is_left_over_from_other_work_is_no_missing_shard() {
 }
 
 #[test]
+fn neither_a_trainers_state_nor_another_model_stands_in_for_the_shards() {
+    let index = br#"{"weight_map": {"a": "model-00001-of-00002.safetensors"}}"#;
+    for other in ["a/training_args.bin", "a/optimizer.pt", "a/rng_state_0.pth", "b/pytorch_model.bin"] {
+        let mut files = [("a/model.safetensors.index.json", &index[..]), (other, b"1")];
+        files.sort();
+        assert!(defects(&files).contains("missing"), "{other}");
+    }
+    let spare = ("pytorch_model.bin.index.json", &br#"{"weight_map": {"a": "a.bin"}}"#[..]);
+    assert_eq!(defects(&[("m.safetensors", SAFETENSORS), spare, ("training_args.bin", b"1")]), "");
+    assert_eq!(defects(&[("onnx/m.onnx", INLINE), spare]), "");
+}
+
+#[test]
 fn a_numpy_or_hdf5_file_is_seen_to_be_cut_short() {
     let npy = |kind: &str, value: f32| {
         let header = format!("{{'descr': '{kind}', 'fortran_order': False, 'shape': (2, 3), }}\n");

@@ -19,7 +19,7 @@ use tokio::{
 /// A body earns one more second of waiting with this many bytes, so one that only trickles runs out of time.
 const SLOWEST_BYTES_A_SECOND: f64 = 2000.0;
 /// How many writes a body holds before the next one waits. The wait for a reply begins while these are still unsent.
-const WRITES_AHEAD: usize = 32;
+const WRITES_AHEAD: usize = 4;
 /// At the slowest rate, this many bytes leave well within the longest pause.
 pub const LARGEST_WRITE: usize = 32 << 10;
 

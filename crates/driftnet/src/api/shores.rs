@@ -263,8 +263,11 @@ impl Link {
                 .with_interval(timers::KEEPALIVE_INTERVAL),
         )?;
         options.set_tcp_user_timeout(Some(timers::TCP_TIMEOUT))?;
+        // The wait for a reply begins once an upload is written, so little of that may lie in buffers.
+        options.set_tcp_notsent_lowat(LARGEST_WRITE as u32)?;
         let stream = tls.connect(ServerName::try_from(host)?, socket).await.map_err(explain_handshake)?;
-        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let (sender, connection) =
+            http1::Builder::new().max_buf_size(LARGEST_WRITE).handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
         Ok(Self { url, authorization, sender })
     }

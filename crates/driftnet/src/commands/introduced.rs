@@ -7,13 +7,14 @@
 use std::{
     collections::BTreeSet,
     io,
+    iter::successors,
     ops::Range,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use driftnet_node::{Ledger, LedgerError};
-use driftnet_release::{BLOCK_SIZE, Hash, Manifest, ModelSource, Version, places};
+use driftnet_release::{BLOCK_SIZE, Hash, Manifest, ModelSource, Release, Version, places};
 use driftnet_shore::Listed;
 
 use super::terminal::shown;
@@ -26,19 +27,24 @@ use crate::{
 /// A file is large if it has a mebibyte, or a tenth of its model. Labels and settings may come back without a question.
 const LARGE: u64 = 1 << 20;
 
-/// The large files of a model that its base has under no name: the path and hash of each.
-pub struct Introduced(Vec<(String, String)>);
+pub struct LargeFile {
+    path: String,
+    hash: String,
+    /// Whether the base has it, under any name.
+    is_inherited: bool,
+}
 
-impl Introduced {
-    pub fn find(base: &dyn ModelSource, model: &dyn ModelSource) -> io::Result<Self> {
+impl LargeFile {
+    pub fn find(base: &dyn ModelSource, model: &dyn ModelSource) -> io::Result<Vec<Self>> {
         let least = LARGE.min(model.size().div_ceil(10));
         let large: Vec<_> = places(model.files()).filter(|(file, _)| file.len >= least).collect();
         let alike = places(base.files()).filter(|(old, _)| large.iter().any(|(new, _)| new.len == old.len));
         let inherited = alike.map(|(_, place)| hash(base, place)).collect::<io::Result<BTreeSet<_>>>()?;
-        let hashed = large.into_iter().map(|(file, place)| Ok((file.path.clone(), hash(model, place)?)));
-        let mut files = hashed.collect::<io::Result<Vec<_>>>()?;
-        files.retain(|(_, hash)| !inherited.contains(hash));
-        Ok(Self(files))
+        let hashed = large.into_iter().map(|(file, place)| {
+            let hash = hash(model, place)?;
+            Ok(Self { path: file.path.clone(), is_inherited: inherited.contains(&hash), hash })
+        });
+        hashed.collect()
     }
 }
 
@@ -86,23 +92,39 @@ impl<'a> PublishedFiles<'a> {
         Withdrawn { ledger, unseen: unseen.collect() }
     }
 
-    /// A sentence for each file that a rolled-back release brought in, and no live one did.
-    pub fn concerns(&self, ledger: &Ledger, introduced: &Introduced) -> Vec<String> {
+    /// The files that a release on this base answers for, each with a sentence if a rolled-back release brought it in and
+    /// no live one did. A file that the base has counts only with such a sentence.
+    pub fn introduced<'f>(
+        &self,
+        ledger: &Ledger,
+        base: &Release,
+        files: &'f [LargeFile],
+    ) -> Vec<(&'f LargeFile, Option<String>)> {
         let withdrawn = self.withdrawn(ledger);
-        let concern = |(path, hash): &(String, String)| {
-            let models = self.lines.iter().filter_map(|line| from_hex(line.strip_suffix(hash)?.trim_end()));
+        let lineage = Vec::from_iter(successors(Some(base), |it| ledger.base_of(it)));
+        // A rotation takes a withdrawn release out of the ledger, so the lineage may end early.
+        let oldest = lineage.last().filter(|it| !it.is_factory());
+        let may_be_ancestor = |version| {
+            lineage.iter().any(|it| it.version == version) || oldest.is_some_and(|it| version < it.version)
+        };
+        let concern = |file: &LargeFile| {
+            let models = self.lines.iter().filter_map(|it| from_hex(it.strip_suffix(&file.hash)?.trim_end()));
             let models = BTreeSet::from_iter(models);
-            let (version, fate) = models.iter().filter_map(|&index| withdrawn.fate_of(index)).max()?;
+            let fates = models.iter().filter_map(|&index| withdrawn.fate_of(index));
+            let (version, fate) = fates.filter(|it| !file.is_inherited || may_be_ancestor(it.0)).max()?;
+            let (path, base) = (shown(&file.path), base.version);
             let is_live = ledger.live().any(|release| models.contains(&release.model.index));
-            (!is_live).then(|| {
-                format!("{} is a file that only version {version} had, which was {fate}.", shown(path))
+            (!is_live).then(|| match file.is_inherited {
+                true => format!("Version {base} inherited {path} from version {version}, which was {fate}."),
+                false => format!("{path} is a file that only version {version} had, which was {fate}."),
             })
         };
-        introduced.0.iter().filter_map(concern).collect()
+        let judged = files.iter().map(|file| (file, concern(file)));
+        judged.filter(|(file, concern)| !file.is_inherited || concern.is_some()).collect()
     }
 
-    pub fn note_files(&self, manifest: &Manifest, introduced: &Introduced) {
-        self.note(introduced.0.iter().map(|(_, hash)| format!("{} {hash}", manifest.model.index)).collect());
+    pub fn note_files<'f>(&self, manifest: &Manifest, files: impl Iterator<Item = &'f LargeFile>) {
+        self.note(files.map(|file| format!("{} {}", manifest.model.index, file.hash)).collect());
     }
 
     /// Both copies also get the releases whose numbers were skipped, since `rotate` reads only the one beside the key.

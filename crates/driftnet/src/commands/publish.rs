@@ -18,7 +18,7 @@ use super::{
     ClientArgs, Format,
     base::{explain, from_shore, instead_of_a_lost_one},
     carry::{self, Destination},
-    introduced::{Introduced, PublishedFiles},
+    introduced::{LargeFile, PublishedFiles},
     last_published::LastPublished,
     new_delta::NewDelta,
     new_model::{NewModel, open_copy},
@@ -82,7 +82,7 @@ struct Packed<'a> {
     base_model: ModelFiles,
     new: NewDelta,
     files: Listing,
-    introduced: Introduced,
+    large_files: Vec<LargeFile>,
     _download: Option<TempDir>,
 }
 
@@ -167,7 +167,8 @@ impl Publish {
         preview.forecast.warn_if_slow();
         super::fit::warn_if_unfitted(&model.files, delta.len, base, &packed.base_model, ledger);
         let mut concerns = review::concerns(ledger, &withdrawn, version, digest, &packed.files);
-        concerns.extend(published.concerns(ledger, &packed.introduced));
+        let introduced = published.introduced(ledger, base, &packed.large_files);
+        concerns.extend(introduced.iter().filter_map(|(_, concern)| concern.clone()));
         if key.is_some() {
             warn(&preview);
         }
@@ -177,7 +178,7 @@ impl Publish {
         let record =
             manifest.sign_for(ledger.track(), &key, ledger.trust()).context("nothing was published")?;
         // This comes first, since the reply may be lost. The files of a release that never arrives count for nothing.
-        published.note_files(&manifest, &packed.introduced);
+        published.note_files(&manifest, introduced.iter().map(|&(file, _)| file));
         let delivered = self.deliver(&record, &packed, past);
         // A release that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered
@@ -248,7 +249,7 @@ impl Publish {
         let compare = || {
             anyhow::Ok((
                 Listing::new(&base_model, &model.files)?,
-                Introduced::find(&base_model, &model.files)?,
+                LargeFile::find(&base_model, &model.files)?,
             ))
         };
         let (new, compared) = join(|| NewDelta::pack(base, &base_model, &model.files, &hints, cut), compare);
@@ -257,10 +258,10 @@ impl Publish {
             .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
             .with_context(|| format!("cannot make a delta from version {}", base.version))
             .map_err(unread)?;
-        let (files, introduced) =
+        let (files, large_files) =
             compared.context("cannot compare the model with its base").map_err(unread)?;
         model.ensure_unchanged(new.outline.model)?;
-        Ok(Packed { base, base_model, new, files, introduced, _download })
+        Ok(Packed { base, base_model, new, files, large_files, _download })
     }
 
     /// Builds the release as a boat will, and then sends it.

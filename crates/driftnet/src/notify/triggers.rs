@@ -9,12 +9,13 @@ use std::{
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, TrackName, Version, Waiting};
-use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
+use driftnet_shore::{Alert, AuditAction, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification, chat, id_of, timers};
 use crate::status::{
     held_back,
+    news::{self, News},
     unreverted::{self, Unreverted},
     verdict::Logged,
     words,
@@ -146,7 +147,10 @@ impl Triggers {
         unix_s: u64,
     ) -> Vec<Notification> {
         let name = |entry: &Entry| (entry.serial, entry.unix_s);
-        let mut names: Vec<_> = fleet.audit.iter().map(name).collect();
+        let was_read =
+            |entry: &Entry| self.seen.as_ref().is_some_and(|seen| seen.binary_search(&name(entry)).is_ok());
+        let is_ripe = |entry: &&Entry| was_read(entry) || news::of(entry, fleet) != News::Undecided;
+        let mut names: Vec<_> = fleet.audit.iter().filter(is_ripe).map(name).collect();
         names.sort();
         let count = |sorted: &[_], name| {
             sorted.partition_point(|it| *it <= name) - sorted.partition_point(|it| *it < name)
@@ -272,9 +276,7 @@ fn was_just_restored(fleet: &FleetView, unix_s: u64) -> bool {
 
 fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Notification> {
     let kind = match &entry.action {
-        AuditAction::RolledBack { by } | AuditAction::Withdrawn { by } if *by != Author::Operator => {
-            Kind::Recalled
-        }
+        _ if news::of(entry, fleet) == News::Recall => Kind::Recalled,
         AuditAction::Ended(Ending::Complete) => Kind::RolloutComplete,
         action if Logged::of(action).is_some_and(|verdict| verdict.alerts) => Kind::InDoubt,
         AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
@@ -323,7 +325,7 @@ mod tests {
     use std::time::Duration;
 
     use driftnet_release::{Report, State};
-    use driftnet_shore::{Doubt, Evidence, Finding, ShoreView, Verdict, WithoutFallback};
+    use driftnet_shore::{Author, Doubt, Evidence, Finding, ShoreView, Verdict, WithoutFallback};
 
     use super::*;
 

@@ -8,6 +8,7 @@ mod headline;
 mod health;
 pub mod held_back;
 mod instructions;
+pub mod news;
 mod offers;
 mod overview;
 mod recall;

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use driftnet_node::{ReleaseStatus, Status, Stop};
 use driftnet_release::{Diagnosis, DiskTrouble};
-use driftnet_shore::{Alert, AuditAction, Author, Entry, FleetView};
+use driftnet_shore::{Alert, FleetView};
 
 use super::series::Metrics;
 use crate::{
     control::Traffic,
-    status::{Boat, Overview, StationStatus, by_version, diagnosis},
+    status::{
+        Boat, Overview, StationStatus, by_version, diagnosis,
+        news::{self, News},
+    },
 };
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -179,8 +182,8 @@ fn troubles(out: &mut Metrics, fleet: &FleetView) {
 }
 
 fn rollout(out: &mut Metrics, fleet: &FleetView, overview: &Overview) {
-    let is_recall = |it: &&Entry| matches!(it.action, AuditAction::RolledBack { by } | AuditAction::Withdrawn { by } if by != Author::Operator);
-    let last = fleet.history.rollbacks.iter().map(|it| &it.entry).rfind(is_recall);
+    let last =
+        fleet.history.rollbacks.iter().map(|it| &it.entry).rfind(|it| news::of(it, fleet) == News::Recall);
     out.gauge(
         "last_recall_timestamp_seconds",
         "When a version was last recalled, or 0",

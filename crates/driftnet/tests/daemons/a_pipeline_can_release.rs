@@ -46,6 +46,13 @@ fn waiting_tells_done_from_timed_out_and_recalled_and_the_recall_outlasts_a_rest
     harbour.write_model(4);
     let preview = harbour.at_shore("publish model4 --version 4 --dry-run");
     assert!(preview.contains("this fleet's last releases"), "{preview}");
+    // Those say nothing of a radio with another rate or a cap.
+    for radio in ["rate = '1Mbps'", "rate = '8Mbps'\nshare = 0.2"] {
+        let config = harbour.read("shore/driftnet.toml").replace("rate = '8Mbps'", radio);
+        fs::write(harbour.path("shore/other.toml"), config).unwrap();
+        let preview = harbour.ok("publish model4 --version 4 --dry-run --config shore/other.toml");
+        assert!(preview.contains("a connected fleet of 40 to 1,000 boats"), "{preview}");
+    }
 }
 
 #[test]

@@ -119,6 +119,37 @@ fn weights_that_only_a_rolled_back_version_had_need_yes_under_any_name() {
     harbour.ok(&publish(3));
 }
 
+/// Writes a model that differs from version 2 only in its name.
+fn relabel(harbour: &Harbour, version: u32) {
+    harbour.write_model(version);
+    harbour.copy("model2/weights/head", &format!("model{version}/weights/head"));
+}
+
+#[test]
+fn so_do_those_that_later_versions_inherited_and_only_once() {
+    let harbour = with_model_2();
+    (3..=6).for_each(|version| relabel(&harbour, version));
+    (2..=4).for_each(|version| _ = harbour.ok(&publish(version)));
+    harbour.at_shore("rollback 2");
+    harbour.refused(&publish(5), &["weights/head from version 2, which was rolled back", "--yes"]);
+    harbour.ok(&format!("{} --yes", publish(5)));
+    harbour.ok(&publish(6));
+}
+
+#[test]
+fn the_factory_weights_need_no_yes_though_a_rolled_back_version_brought_them_back() {
+    let harbour = with_model_2();
+    harbour.ok(&publish(2));
+    for version in 3..=5 {
+        harbour.write_model(version);
+        harbour.copy("model1/weights/head", &format!("model{version}/weights/head"));
+    }
+    harbour.ok(&publish(3));
+    harbour.at_shore("rollback 3");
+    harbour.ok(&format!("{} --base 1", publish(4)));
+    harbour.ok(&publish(5));
+}
+
 #[test]
 fn rolled_back_weights_are_known_after_shore_has_lost_its_list_of_files() {
     let mut harbour = with_model_2();

@@ -38,6 +38,20 @@ fn tuned_tensors_find_their_partners_when_their_names_shift() {
 }
 
 #[test]
+fn a_narrow_tensor_is_not_taken_for_its_own_transpose_by_a_corner() {
+    let mut old = weights(1, 2, 4096);
+    old[(0, 1)] = old[(1, 0)] + 0.001;
+    let mut new = old.clone();
+    new.set_row(0, &tuned(&old, 1).row(0));
+    (new[(0, 0)], new[(0, 1)]) = (old[(0, 0)], old[(1, 0)]);
+    let [base, new] = [&old, &new].map(|it| model(F32, &[("w", it)]));
+    let (hints, _) = driftnet_tensors::hints(&base, &new);
+    assert!(hints.iter().filter_map(|it| it.derived.as_ref()).all(|it| !it.view.is_transposed));
+    let frozen = |model| tensor(model, "w").split_off(4 * 4096);
+    assert!(frozen(&fit(&base, &new, 6_000).unwrap().0) == frozen(&new));
+}
+
+#[test]
 fn a_complex_tensor_is_never_rounded_and_may_grow() {
     let (table, old) = (weights(1, 64, 64), weights(2, 200, 200));
     let base = model(F32, &[("complex", &table), ("w", &old)]);

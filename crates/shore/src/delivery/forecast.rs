@@ -16,6 +16,8 @@ const FAR_SMALLER: f64 = 25.0;
 pub struct PastDelivery {
     pub delta_bytes: u64,
     pub timing: Timing,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub radio: Option<Radio>,
 }
 
 pub struct Estimate {
@@ -27,15 +29,17 @@ pub struct Estimate {
 
 /// How long a delta of this size should take to reach the last connected boat.
 pub fn before_publishing(radio: Radio, deliveries: &[PastDelivery], delta_bytes: u64) -> Estimate {
-    let learnt_s = by_history(deliveries, delta_bytes);
+    let learnt_s = by_history(radio, deliveries, delta_bytes);
     let likely_s = learnt_s.unwrap_or_else(|| by_airtime(radio, USUAL_HOPS.into(), delta_bytes));
     let range = learnt_s.map_or(Range::by_airtime(likely_s), |it| Range::by_history(radio.kind, it));
     Estimate { likely_s: likely_s.ceil() as u64, range, is_from_history: learnt_s.is_some() }
 }
 
-/// Seconds for a delta of this size, going by the last deliveries, if there are any. They come oldest first.
-pub(crate) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
-    let scaled = deliveries.iter().rev().filter_map(|&PastDelivery { delta_bytes: then, timing }| {
+/// Seconds for a delta of this size, going by the last deliveries with the same kind of radio, rate and cap, if there are
+/// any. They come oldest first.
+pub(crate) fn by_history(radio: Radio, deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
+    let alike = deliveries.iter().rev().filter(|past| past.radio == Some(radio));
+    let scaled = alike.filter_map(|&PastDelivery { delta_bytes: then, timing, .. }| {
         let ratio = delta_bytes as f64 / then.max(1) as f64;
         // The delay is the first chunk's journey, and chunks grow as the root of the delta.
         (ratio <= FAR_SMALLER).then(|| timing.delay_s * ratio.sqrt() + timing.flow_s * ratio)
@@ -61,12 +65,16 @@ pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
 mod tests {
     use super::*;
 
+    const RADIO: Radio = Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 };
+
+    fn delivered(delta_bytes: u64, delay_s: f64, flow_s: f64) -> PastDelivery {
+        PastDelivery { delta_bytes, timing: Timing { delay_s, flow_s }, radio: Some(RADIO) }
+    }
+
     #[test]
     fn a_delivery_of_a_few_bytes_foretells_no_large_one() {
-        let delivered =
-            |delta_bytes, delay_s, flow_s| PastDelivery { delta_bytes, timing: Timing { delay_s, flow_s } };
         let past = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
-        assert_eq!(by_history(&past, 36_000_000), Some(700.0));
-        assert_eq!(by_history(&past[1..], 36_000_000), None);
+        assert_eq!(by_history(RADIO, &past, 36_000_000), Some(700.0));
+        assert_eq!(by_history(RADIO, &past[1..], 36_000_000), None);
     }
 }

@@ -146,6 +146,9 @@ pub enum AuditAction {
     Delivered {
         delta_bytes: u64,
         timing: Timing,
+        /// What shore's config then said of the radio. Version 0.2.0 did not note it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        radio: Option<driftnet_node::Radio>,
     },
     /// This shore was made from a backup, or in another's place. What came after the entry before this one may be lost.
     Restored,

@@ -24,15 +24,19 @@ impl Shore {
         });
         let is_logged =
             self.state.track(self.track).releases.of(version).is_some_and(|facts| facts.is_delivered);
-        let past = &self.state.track(self.track).deliveries;
+        let (past, radio) = (&self.state.track(self.track).deliveries, self.node.radio());
         let tracker = self.tracker.get_or_insert_with(|| match is_logged {
             true => Tracker::of_finished(version, now),
-            false => Tracker::new(version, now, forecast::by_history(past, delta.len)),
+            false => Tracker::new(version, now, forecast::by_history(radio, past, delta.len)),
         });
-        let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), self.node.radio(), delta);
+        let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), radio, delta);
         // The entry is written when nine boats in ten hold it, and the forecast goes on for the rest.
         if let Some(timing) = timing.filter(|_| !is_logged) {
-            self.audit(version, AuditAction::Delivered { delta_bytes: delta.len, timing }, None);
+            self.audit(
+                version,
+                AuditAction::Delivered { delta_bytes: delta.len, timing, radio: Some(radio) },
+                None,
+            );
         }
     }
 }

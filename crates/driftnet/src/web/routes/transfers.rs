@@ -38,7 +38,7 @@ pub async fn sort(bundle: impl Read + Send + 'static) -> Result<(Lane, impl Read
         let lane = match has_a_delta(start.by_ref().take(LARGEST_JSON as u64)) {
             Ok(false) => Lane::Urgent,
             Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::TimedOut) => {
-                return Err(HttpError::too_slow());
+                return Err(error.into());
             }
             // The station says what is wrong with a damaged one.
             Ok(true) | Err(_) => Lane::Transfer,

@@ -174,8 +174,8 @@ impl State {
             Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
             Published { .. } => self.exposures.reused.extend(self.exposures.recalled.get(&entry.version)),
             WithoutFallback(boats) => self.without_fallback = boats.clone(),
-            &Delivered { delta_bytes, timing } => {
-                self.deliveries.push(PastDelivery { delta_bytes, timing });
+            &Delivered { delta_bytes, timing, radio } => {
+                self.deliveries.push(PastDelivery { delta_bytes, timing, radio });
                 self.deliveries.drain(..self.deliveries.len().saturating_sub(REMEMBERED));
             }
             _ => {}

@@ -1,0 +1,50 @@
+//! Which rollbacks and withdrawals someone must be woken for. Notifications and the metrics both go by this.
+//!
+//! A shore that replaces another hears every old rollback from the boats, and cannot tell who signed it.
+
+use driftnet_shore::{AuditAction, Author, Entry, FleetView};
+
+/// A shore that is catching up hears a release, its rollback and the later stages within this time, in any order.
+const CATCHING_UP_S: u64 = 120;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum News {
+    Recall,
+    /// The entry is no recall, or the operator's own, or one from which the fleet had moved on before shore heard of it.
+    None,
+    /// Shore is still comparing records, so it may yet hear that the fleet has moved on.
+    Undecided,
+}
+
+pub fn of(entry: &Entry, fleet: &FleetView) -> News {
+    match entry.action {
+        AuditAction::RolledBack { by: Author::Elsewhere } => of_a_rollback_from_elsewhere(entry, fleet),
+        AuditAction::RolledBack { by } | AuditAction::Withdrawn { by } if by != Author::Operator => {
+            News::Recall
+        }
+        _ => News::None,
+    }
+}
+
+fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
+    let is_near = |unix_s: u64| unix_s.abs_diff(rollback.unix_s) <= CATCHING_UP_S;
+    let has_caught_up_since = |release: &Entry| {
+        let mut between =
+            fleet.audit.iter().filter(|it| (release.serial..rollback.serial).contains(&it.serial));
+        between.any(|it| it.action == AuditAction::CaughtUp)
+    };
+    let is_its_release =
+        |it: &&Entry| it.version == rollback.version && matches!(it.action, AuditAction::Published { .. });
+    let came_with_its_release = fleet.audit.iter().rfind(is_its_release).map(|release| {
+        release.action == AuditAction::Published { by: Author::Elsewhere }
+            && is_near(release.unix_s)
+            && !has_caught_up_since(release)
+    });
+    let staged = fleet.audit.iter().filter(|it| matches!(it.action, AuditAction::Staged { .. }));
+    let mut staged = staged.map(|it| it.version).chain(fleet.trial.as_ref().map(|it| it.version));
+    match came_with_its_release {
+        Some(true) if staged.any(|version| version > rollback.version) => News::None,
+        Some(true) | None if !fleet.recovered && is_near(fleet.unix_s) => News::Undecided,
+        _ => News::Recall,
+    }
+}
