@@ -26,6 +26,8 @@ const DELTA: u8 = 3;
 
 /// A part ends once it is this large. That is small beside the daemon's 32 MB, yet worth the cost of a sync.
 const PART_SIZE: usize = 2 << 20;
+/// A bundle that is shorter than this, and has no delta, may be a rollback. It is hurried as one.
+pub const SHORT_BUNDLE: u64 = 1 << 20;
 
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 const NO_FRESH_EXPORT: &str = "it was not written by `driftnet export`, or that warned that it may be old; export again at a \

@@ -16,7 +16,8 @@ const ENOUGH: usize = 8192;
 /// number, which comes of pruning, a mask or an index and not of training.
 #[inline]
 pub fn may_be_rounded(old: f32, new: f32) -> bool {
-    old != new && new != new as i32 as f32 && (new - old).is_finite()
+    // Every float that is too large for the cast is a whole number.
+    old != new && new != new as i32 as f32 && new.abs() < i32::MAX as f32 && (new - old).is_finite()
 }
 
 /// The grid on which nearly all of the tensor's weights moved, if there is one.

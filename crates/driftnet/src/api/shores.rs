@@ -90,10 +90,11 @@ impl Shores {
     pub fn ask_in_turn(
         &self,
         call: &Call,
+        upload: &[u8],
         patience: Duration,
         time_limit: Duration,
     ) -> Result<Result<Reply>> {
-        let ask = |link, time_limit| self.exchange(link, call, &mut io::empty(), &mut io::sink(), time_limit);
+        let ask = |link, time_limit| self.exchange(link, call, &mut &*upload, &mut io::sink(), time_limit);
         let is_refusal = |reply: &Reply| matches!(reply, Reply::Refused(_) | Reply::Denied(_));
         let (mut untried, mut silent, mut refusal, mut loss) = (self.urls.clone(), Vec::new(), None, None);
         let mut next = Some(self.connect_to_one_of(&mut untried, time_limit)?);
@@ -102,7 +103,8 @@ impl Shores {
             match ask(link, time_limit.min(patience)) {
                 Ok(reply)
                     if is_refusal(&reply)
-                        && (matches!(call.request, Request::Order(_)) || loss.is_some()) =>
+                        && (matches!(call.request, Request::Order(_) | Request::Submit)
+                            || loss.is_some()) =>
                 {
                     refusal.get_or_insert(reply);
                 }

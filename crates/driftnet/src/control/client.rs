@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     api::{Link, Shores},
+    bundle::{SHORT_BUNDLE, has_a_delta},
     config::Config,
     file_list::Lines,
     sockets::Sockets,
@@ -244,8 +245,18 @@ impl Client {
     pub fn relay(&self, request: Request, upload: &mut dyn Read, download: &mut dyn Write) -> Result<Reply> {
         let call = Call { track: self.track, who: self.who.clone(), request, patience: self.patience };
         let reply = match &self.way {
-            Way::Api(shores) if shores.are_several() && call.request.may_be_repeated() => {
-                shores.ask_in_turn(&call, timers::FAILOVER_TIMEOUT, self.timeout)?
+            Way::Api(shores) if shores.are_several() => {
+                let mut start = Vec::new();
+                upload.take(SHORT_BUNDLE).read_to_end(&mut start)?;
+                // A signed record, such as a rollback, changes nothing when it comes a second time.
+                let is_records = matches!(call.request, Request::Submit)
+                    && (start.len() as u64) < SHORT_BUNDLE
+                    && matches!(has_a_delta(&start[..]), Ok(false));
+                if is_records || call.request.may_be_repeated() {
+                    shores.ask_in_turn(&call, &start, timers::FAILOVER_TIMEOUT, self.timeout)?
+                } else {
+                    self.connect()?.exchange(&call, &mut start.chain(upload), download, self.timeout)
+                }
             }
             _ => self.connect()?.exchange(&call, upload, download, self.timeout),
         };

@@ -1,8 +1,9 @@
-//! The API takes a rollback, however busy it is with pollers and uploads.
+//! The API takes a rollback, however busy it is with pollers and uploads, and though an answer is lost.
 
 use std::{
     fs,
     io::{self, Read},
+    process::Command,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -11,9 +12,13 @@ use std::{
     time::Duration,
 };
 
+use serde_json::Value;
 use ureq::{Agent, SendBody, tls::TlsConfig};
 
-use crate::harbour::Harbour;
+use crate::{
+    api::lossy_relay,
+    harbour::{DRIFTNET, Harbour},
+};
 
 /// Each keeps its connection for as long as shore does.
 fn client(patience: Option<Duration>) -> Agent {
@@ -64,6 +69,28 @@ fn a_signed_rollback_passes_the_tokens_own_uploads_however_it_is_handed_in() {
     assert!(by_command.iter().all(|it| it.status.success()), "{by_command:?}");
     assert_eq!(by_curl, "\n204");
     (2..=4).for_each(|version| harbour.wait_for("auk", "heard_rollback", version));
+}
+
+#[test]
+fn a_signed_rollback_goes_to_the_next_address_if_its_answer_is_lost() {
+    let harbour = Harbour::with_api(&["auk"]);
+    (2..=3).for_each(|version| harbour.publish(version));
+    harbour.at_shore("rollback 3 --key fleet/rollout.key --out rollback3");
+    let job = harbour.holder("ci", "release");
+    for (version, line) in [(2, "rollback 2 --key fleet/rollout.key"), (3, "import rollback3")] {
+        let folder = harbour.path("shore");
+        let is_taken = move || {
+            let status = Command::new(DRIFTNET).args(["status", "--json"]).current_dir(&folder).output();
+            let status: Value = serde_json::from_slice(&status.unwrap().stdout).unwrap_or_default();
+            let mut releases = status["releases"].as_array().into_iter().flatten();
+            releases.any(|it| it["version"] == version && it["rolled_back"] == true)
+        };
+        let first = lossy_relay(harbour.api_address("shore"), is_taken.clone());
+        // A client takes whichever address greets it first, so the other one hangs up until then.
+        let second = lossy_relay(harbour.api_address("shore"), move || !is_taken());
+        job.at(&format!("{first},{second}")).ok(line);
+        harbour.wait_for("auk", "heard_rollback", version);
+    }
 }
 
 #[test]

@@ -52,6 +52,17 @@ fn a_narrow_tensor_is_not_taken_for_its_own_transpose_by_a_corner() {
 }
 
 #[test]
+fn a_mask_of_huge_whole_numbers_is_never_rounded() {
+    let old = weights(1, 200, 200);
+    let mut new = tuned(&old, 1);
+    new.row_mut(0).fill(-1.234_567e10);
+    let [base, new] = [&old, &new].map(|it| model(F32, &[("w", it)]));
+    let mask = |model| tensor(model, "w")[..4 * 200].to_vec();
+    assert!(mask(&fit(&base, &new, 25_000).unwrap().0) == mask(&new));
+    assert!(!driftnet_tensors::may_be_rounded(0.1, -1e10));
+}
+
+#[test]
 fn a_complex_tensor_is_never_rounded_and_may_grow() {
     let (table, old) = (weights(1, 64, 64), weights(2, 200, 200));
     let base = model(F32, &[("complex", &table), ("w", &old)]);

@@ -14,11 +14,11 @@ use tokio::{runtime::Handle, task};
 use super::orders::OfVersion;
 use crate::{
     api::bodies::BodyReader,
-    bundle::has_a_delta,
+    bundle::{SHORT_BUNDLE, has_a_delta},
     commands::export::ExportContents,
     control::Request,
     web::{
-        site::{Holder, HttpError, LARGEST_JSON, Lane, MayAdminister, MayRelease, MayView, OnTrack},
+        site::{Holder, HttpError, Lane, MayAdminister, MayRelease, MayView, OnTrack},
         timers,
     },
 };
@@ -35,7 +35,7 @@ pub fn upload(body: Body) -> impl Read {
 pub async fn sort(bundle: impl Read + Send + 'static) -> Result<(Lane, impl Read + Send), HttpError> {
     let look = move || {
         let mut start = Recorded { input: bundle, copy: Vec::new() };
-        let lane = match has_a_delta(start.by_ref().take(LARGEST_JSON as u64)) {
+        let lane = match has_a_delta(start.by_ref().take(SHORT_BUNDLE)) {
             Ok(false) => Lane::Urgent,
             Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::TimedOut) => {
                 return Err(error.into());
