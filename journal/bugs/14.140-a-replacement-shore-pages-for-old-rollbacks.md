@@ -1,0 +1,18 @@
+# A replacement shore pages for every old rollback
+
+**Found by** an independent check of clients and connectors.
+
+**How it showed.** The operator had rolled back versions 2 and 3, and the fleet ran version 4. After `new-shore`, shore sent
+`recalled` for both, and its metric dated a recall to that moment.
+
+**Cause.** A new shore hears old rollbacks from the boats. The alert left those out, but the notifications and the metric
+each took any rollback that was not given here.
+
+**Fix.** Both now ask `status/news.rs`. A rollback is no news if shore heard it together with its release, and a newer
+version is staged. Records come in any order, so that is decided once shore has compared records with the boats, or after two
+minutes. A rollback of an older version that comes later is still told.
+
+**Test.** `a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on`.
+
+**Cost.** While shore is catching up, word of a rollback whose release is new to it can be two minutes late. The alert is not
+delayed.
