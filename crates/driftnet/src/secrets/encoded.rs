@@ -13,7 +13,9 @@ pub(super) fn find<T>(bytes: &[u8], search: impl Fn(&[u8]) -> Option<T>) -> Opti
     while let Some(passage) = next_passage(&mut rest) {
         // A letter that stands just before the passage looks like a part of it.
         let found = (0..4).map(|skipped| &passage[skipped..]).find_map(|digits| {
-            search(&STANDARD_NO_PAD.decode(&digits[..digits.len() / 4 * 4]).expect("whole groups of digits"))
+            let mut groups = digits.to_vec();
+            groups.resize(digits.len().next_multiple_of(4), b'A');
+            search(&STANDARD_NO_PAD.decode(groups).expect("whole groups of digits"))
         });
         if found.is_some() {
             return found;

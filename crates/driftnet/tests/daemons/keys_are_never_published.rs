@@ -168,6 +168,7 @@ fn nor_as_strings_of_source_code_or_in_base64() {
     ];
     let own = [76, 9999].map(|width| base64(harbour.read("fleet/release.key").as_bytes(), width));
     for text in keys.iter().flat_map(|key| forms(key)).chain(own) {
+        println!("{text}");
         fs::write(harbour.path("model2/settings"), text).unwrap();
         harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
     }
