@@ -8,7 +8,8 @@ fault. The verdict was not affected.
 **Cause.** A new shore always signs the score into a stage, and an old boat complains of each watched metric that it
 lacks.
 
-**Fix.** Shore leaves that complaint out of its view if the boat gives every metric that the newest stage needs. It cannot go
-by the boat's version, because the complaint is the same whoever makes it, and is true when a stage needs the score.
+**Attempt.** Shore left that complaint out of its view if the boat gave every metric that the newest stage needs. That took 15
+lines, and the test below passed with it. We took it out again, because its only use was to serve an old program, and it had
+to match that program's wording. The false fault ends when the boat is upgraded.
 
-**Test.** `a_score_that_no_stage_needs_is_not_shown_as_missing`, in `parts`. It fails without the fix.
+**Test.** `an_old_boat_with_only_named_metrics_shows_a_false_fault`, in `verify/open-bugs`, is expected to fail.

@@ -10,9 +10,9 @@ a stage in doubt.
 **Fix.** If a stage of under nine is otherwise healthy, and a canary's neighbours have lost it, shore draws another in its
 place and gives that its soak. A liar so gains one soak, and no more.
 
-**Measured** with `driftnet-lab verdicts --past --seed 5001 --rollouts 150 --boats 12,30,100,200`:
-
-FIGURES
+**Measured** with `driftnet-lab verdicts --past --seed 5001 --rollouts 150 --boats 12,30,100,200`. Among 12, 30 and 100 boats
+no count changed. Among 200, the wrong verdicts stayed at 7 in 679 releases, and those that need a person rose from 9 to 11.
+So these stories show a small cost and no gain.
 
 **Test.** `a_stage_of_five_passes_only_once_five_boats_have_run_the_release`, in `parts`, which was an expected failure.
 

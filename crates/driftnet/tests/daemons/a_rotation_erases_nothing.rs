@@ -225,7 +225,7 @@ fn a_tracks_outside_key_stays_though_its_file_has_moved() {
     let made = json(&harbour.ok(&format!("new-track sonar --fleet fleet --model model1 --json {outside}")));
     harbour.at_shore("import fleet/sonar.track");
     std::fs::rename(harbour.path(made["key"].as_str().unwrap()), harbour.path("sonar.key")).unwrap();
-    std::fs::rename(harbour.path(&add_sorter(&harbour)), harbour.path("sorter.key")).unwrap();
+    std::fs::rename(harbour.path(add_sorter(&harbour)), harbour.path("sorter.key")).unwrap();
     harbour.at_shore("export records --records-only");
     let replaced = &json(&harbour.ok(&format!("{ROTATE} root release")))["track_keys"];
     assert!(replaced["sonar"].is_null() && replaced["sorter"].is_string(), "{replaced}");

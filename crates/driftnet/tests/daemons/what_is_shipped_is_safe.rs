@@ -30,5 +30,8 @@ fn the_triton_recipe_starts_with_no_model() {
 #[test]
 fn the_program_does_not_call_itself_by_an_earlier_releases_number() {
     let said = Harbour::new(&["auk"]).ok("--version");
-    assert!(said.starts_with("driftnet ") && !["0.1.0", "0.2.0"].iter().any(|it| said.contains(it)), "{said}");
+    assert!(
+        said.starts_with("driftnet ") && !["0.1.0", "0.2.0"].iter().any(|it| said.contains(it)),
+        "{said}"
+    );
 }

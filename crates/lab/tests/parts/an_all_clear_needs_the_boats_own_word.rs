@@ -1,7 +1,5 @@
 //! Which reports clear a boat of a rolled-back version, and which do not.
 
-use std::time::Duration;
-
 use driftnet_release::*;
 use driftnet_shore::{Order, Plan};
 
@@ -122,32 +120,6 @@ fn a_boat_that_names_a_reused_number_must_show_that_it_means_the_new_release() {
     assert_eq!(unreverted(&shore), [1, 2]);
     shore.hear([1, 2], |report| report.state.running = Some(NEW));
     assert_eq!(unreverted(&shore), [0; 0]);
-}
-
-#[test]
-fn a_score_that_no_stage_needs_is_not_shown_as_missing() {
-    let is_shown = |metrics: &[&str], line: &str| {
-        let mut shore = ShoreAlone::new();
-        shore.meet_a_boat();
-        let mut staging = Plan::default().staging(NEW, 100.0);
-        let named = |name: &&str| verdict::Metric { name: name.to_string(), ..verdict::Metric::score(0.1) };
-        staging.watch.metrics = metrics.iter().map(named).collect();
-        assert_eq!(shore.order(Order::Stage(staging)), Some(Ok(())));
-        let failure =
-            HookFailure { hook: Hook::Health, version: NEW, exit_status: Some(0), line: Line::new(line) };
-        let (now, every) = (shore.time(), Duration::from_secs(10));
-        let mut logbook = verdict::Logbook::new(now, BoatId(1), Some(every), Default::default());
-        follow(&mut logbook, now, shore.node.ledger());
-        logbook.note_load(now, NEW.0.into());
-        (1..=30).for_each(|turn| logbook.note_sample(now + turn * every, &[("recall", 0.9)]));
-        let health = health_of(&logbook, now + 30 * every);
-        shore.hear([1], |it| (it.health, it.diagnosis.failure) = (health.clone(), Some(failure.clone())));
-        shore.view().boats[0].report.as_ref().unwrap().diagnosis.failure.is_some()
-    };
-    let no_score = r#"no score in "recall=0.9""#;
-    assert!(is_shown(&[], no_score) && is_shown(&["recall", "lag"], no_score));
-    assert!(is_shown(&["recall"], "it printed nothing"));
-    assert!(!is_shown(&["recall"], no_score));
 }
 
 /// The boat writes a report every 200 seconds, and each takes so long to come. Returns the age that shore gives the last.

@@ -2,7 +2,7 @@
 
 use driftnet_base::Time;
 use driftnet_release::{
-    BoatId, Hook, Report, Score,
+    BoatId, Report, Score,
     verdict::{Clock, Metric},
 };
 
@@ -18,7 +18,6 @@ impl Shore {
         let on_trial = ledger.on_trial();
         let first_stage =
             on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
-        let watched = on_trial.map_or(&[][..], |(_, stage)| &stage.plan.metrics);
         let lost = self.judging.lost();
         let fallen = &self.judging.fallen() - &lost;
         let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
@@ -41,7 +40,7 @@ impl Shore {
                 labels: ledger.trust().labels_of(id).into_iter().cloned().collect(),
                 is_off_track: !trust.is_run_by(self.track, id),
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
-                report: reports.report(id).map(|it| without_needless_complaint(it, watched)),
+                report: reports.report(id).cloned(),
                 heard_s_ago: reports.age(id, now).map(|age| age.as_secs()),
                 is_current: reports.since_start(id).is_some(),
                 last_ran: reports.last_ran(id).map(|it| (it.state, (now - it.written_by).as_secs())),
@@ -89,20 +88,6 @@ impl Shore {
             audit: self.log.entries().iter().filter(|entry| entry.bears_on(self.track)).cloned().collect(),
         }
     }
-}
-
-/// A boat on 0.2.0 complains of a missing score even if it gives all the metrics that the stage needs.
-fn without_needless_complaint(report: &Report, watched: &[Metric]) -> Report {
-    let is_given =
-        |it: &Metric| it.is_optional_among(watched) || report.health.measurements.latest(&it.name).is_some();
-    let mut shown = report.clone();
-    shown.diagnosis.failure.take_if(|failure| {
-        (failure.hook, failure.exit_status) == (Hook::Health, Some(0))
-            && failure.line.as_str().starts_with("no score in ")
-            && watched.len() > 1
-            && watched.iter().all(is_given)
-    });
-    shown
 }
 
 fn baseline(report: &Report, signed_at: Clock) -> Option<Score> {
