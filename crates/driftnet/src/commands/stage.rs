@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     BundleWriter,
-    control::{Client, NOT_SHARED, Unanswered},
+    control::{Client, Unanswered},
     identity,
     keys::Key,
     status::words,
@@ -29,6 +29,8 @@ use crate::{
 
 /// This many names are enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
+const NOT_SHARED: &str = "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
+    sending it. If this computer is lost first, give the rollback again.";
 const NEITHER_SYNCED_NOR_SHARED: &str = "Warning: the rollback is in force here, but no other station has said that it has it. \
     This one goes on sending it. If it is lost here first, give the rollback again.";
 
@@ -170,7 +172,14 @@ impl Rollback {
 }
 
 pub fn warn_unless_shared(station: &Client, synced: &Result<()>) {
-    if !station.is_soon_in_step() {
-        warn(if synced.is_ok() { NOT_SHARED } else { NEITHER_SYNCED_NOR_SHARED });
-    }
+    unless_shared(station, synced).into_iter().for_each(warn);
+}
+
+/// The warning for a rollback that no other station confirms in time.
+pub fn unless_shared(station: &Client, synced: &Result<()>) -> Option<&'static str> {
+    (!station.is_soon_in_step()).then_some(if synced.is_ok() {
+        NOT_SHARED
+    } else {
+        NEITHER_SYNCED_NOR_SHARED
+    })
 }

@@ -25,8 +25,6 @@ use crate::{
     identity,
 };
 
-pub const NOT_SHARED: &str = "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
-    sending it. If this computer is lost first, give the rollback again.";
 const MISMATCH: &str = "the station's reply does not fit the request";
 
 /// What a command sends.

@@ -11,7 +11,12 @@ use driftnet_store::{Job, Noted, RealDisk, Store};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::{harbour::Harbour, rollouts_run_themselves::fleet, stations_can_be_watched::http};
+use crate::{
+    faulty_disk::{Calls, EIO, FaultyDisk},
+    harbour::Harbour,
+    rollouts_run_themselves::fleet,
+    stations_can_be_watched::http,
+};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 const KEY: &str = "--key fleet/release.key";
@@ -445,4 +450,19 @@ fn a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on()
     harbour.wait_until("someone is told", || harbour.read("shore/woken").contains("recalled Version 4"));
     let woken = harbour.read("shore/woken");
     assert_eq!(woken.matches("recalled Version").count(), 1, "{woken}");
+}
+
+#[test]
+fn a_rollback_that_gets_507_still_warns_that_no_other_station_has_it() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.open_api("shore", "");
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    let job = harbour.holder("ci", "release");
+    let _failing = disk.fault(Calls::CHANGE, "shore/second", EIO);
+    let (status, answer) = job.curl("POST /v1/releases/2/rollback", "");
+    assert!(
+        status == 507 && answer["error"].as_str().unwrap().contains("no other station"),
+        "{status}: {answer}"
+    );
 }

@@ -14,8 +14,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema, openapi};
 
 use crate::{
-    commands::{rollout::PlanArgs, stage::StagingArgs},
-    control::{Client, NOT_SHARED, Refused},
+    commands::{
+        rollout::PlanArgs,
+        stage::{StagingArgs, unless_shared},
+    },
+    control::{Client, Refused},
     web::site::{Holder, HttpError, Input, Lane, MayAdminister, MayRelease, OnTrack, Status},
 };
 
@@ -161,11 +164,18 @@ pub async fn obey(holder: &Holder, order: Order) -> Answer {
     let (version, is_rollback) = (order.version(), matches!(order, Order::Abort(_)));
     let obeyed = holder.ask(lane(&order), move |shore| {
         let is_beginning = matches!(order, Order::Begin(..));
-        let fleet = or_not_found(shore, version, shore.order(order))?;
-        if is_beginning && fleet.rollout.is_some_and(|it| it.paused) {
-            return Ok(Obeyed { warning: Some("Warning: the version stays paused until it is resumed.") });
+        let (fleet, synced) = or_not_found(shore, version, shore.put_in_force(order))?;
+        let warning = if is_beginning && fleet.rollout.is_some_and(|it| it.paused) {
+            Some("Warning: the version stays paused until it is resumed.")
+        } else {
+            is_rollback.then(|| unless_shared(shore, &synced)).flatten()
+        };
+        match (synced, warning) {
+            (Err(why), Some(warning)) => {
+                Err(Status(StatusCode::INSUFFICIENT_STORAGE, format!("{why:#}. {warning}")).into())
+            }
+            (synced, _) => synced.map(|()| Obeyed { warning }),
         }
-        Ok(Obeyed { warning: (is_rollback && !shore.is_soon_in_step()).then_some(NOT_SHARED) })
     });
     obeyed.await
 }
