@@ -43,10 +43,13 @@ fn a_restored_shore_fetches_a_later_release_from_it() {
 #[test]
 fn and_a_whole_model_if_the_deltas_are_gone() {
     let mut harbour = shore_and_gateway();
-    harbour.stop("auk", Signal::TERM);
-    let config = harbour.read("auk/driftnet.toml");
-    fs::write(harbour.path("auk/driftnet.toml"), format!("disk.deltas = 1\n{config}")).unwrap();
-    harbour.start("auk");
+    // A shore that kept more deltas would first wait three minutes for them.
+    for station in ["shore", "auk"] {
+        harbour.stop(station, Signal::TERM);
+        let config = format!("{station}/driftnet.toml");
+        fs::write(harbour.path(&config), format!("disk.deltas = 1\n{}", harbour.read(&config))).unwrap();
+        harbour.start(station);
+    }
     harbour.at_shore("backup copy");
     for version in 2..=4 {
         harbour.release(version);

@@ -144,7 +144,8 @@ fn has_whole_log(view: &FleetView) -> bool {
 fn tells_of(entry: &Entry, order: &Action) -> bool {
     let version = match (&entry.action, order) {
         (AuditAction::Published { .. }, Action::Publish(release)) => release.version,
-        (AuditAction::Began(_), Action::Rollout { version, .. }) => *version,
+        (AuditAction::Began(_), Action::Rollout { version, .. })
+        | (AuditAction::Resumed, Action::ResumeRollout { version, .. }) => *version,
         (
             AuditAction::Staged { percent: signed, by: Author::Operator },
             Action::Stage { version, percent, .. },
