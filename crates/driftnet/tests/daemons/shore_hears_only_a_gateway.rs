@@ -51,7 +51,11 @@ fn and_a_whole_model_if_the_deltas_are_gone() {
         harbour.start(station);
     }
     harbour.at_shore("backup copy");
+    harbour.write_model(9);
     for version in 2..=4 {
+        // Only the first delta has this file.
+        harbour.write_model(version);
+        harbour.copy("model9/weights/head", &format!("model{version}/extra"));
         harbour.release(version);
         harbour.wait_running("auk", version);
     }
