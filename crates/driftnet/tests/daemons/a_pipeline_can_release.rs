@@ -11,7 +11,7 @@ use driftnet_store::{Job, Noted, RealDisk, Store};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::{harbour::Harbour, rollouts_run_themselves::fleet};
+use crate::{harbour::Harbour, rollouts_run_themselves::fleet, stations_can_be_watched::http};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 const KEY: &str = "--key fleet/release.key";
@@ -46,6 +46,13 @@ fn waiting_tells_done_from_timed_out_and_recalled_and_the_recall_outlasts_a_rest
     harbour.write_model(4);
     let preview = harbour.at_shore("publish model4 --version 4 --dry-run");
     assert!(preview.contains("this fleet's last releases"), "{preview}");
+    // Those say nothing of a radio with another rate or a cap.
+    for radio in ["rate = '1Mbps'", "rate = '8Mbps'\nshare = 0.2"] {
+        let config = harbour.read("shore/driftnet.toml").replace("rate = '8Mbps'", radio);
+        fs::write(harbour.path("shore/other.toml"), config).unwrap();
+        let preview = harbour.ok("publish model4 --version 4 --dry-run --config shore/other.toml");
+        assert!(preview.contains("a connected fleet of 40 to 1,000 boats"), "{preview}");
+    }
 }
 
 #[test]
@@ -128,6 +135,34 @@ fn a_timeout_holds_though_shore_is_frozen_before_the_order() {
     assert_eq!(output.status.code(), Some(7));
     assert!(String::from_utf8_lossy(&output.stderr).contains("did not confirm"));
     assert!(start.elapsed().as_secs() < 55);
+}
+
+/// A command that waited for a frozen shore as long as for any other reply would take 300 s.
+#[test]
+fn so_do_those_of_hold_and_logs_before_the_order_and_after_it() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    let timed = |line: &str| {
+        let start = std::time::Instant::now();
+        (harbour.run(&format!("{line} --timeout 20s {SHORE}")).status.code(), start.elapsed().as_secs())
+    };
+    let lines = ["hold 1h auk --wait", "logs auk"];
+    let ends = thread::scope(|scope| {
+        let waiting = lines.map(|line| scope.spawn(move || timed(line)));
+        harbour.wait_until("shore has both orders", || {
+            let auk = harbour.status("shore")["fleet"]["boats"][0].take();
+            auk["log_awaited"] == true && !auk["hold_order"].is_null()
+        });
+        // This gives both commands time to begin their waiting.
+        harbour.at_shore("token create later --role view");
+        harbour.signal("shore", Signal::STOP);
+        let ordering = lines.map(|line| scope.spawn(move || timed(line)));
+        [waiting, ordering].map(|commands| commands.map(|it| it.join().unwrap()))
+    });
+    assert!(ends.as_flattened().iter().all(|&(_, took_s)| took_s < 200), "{ends:?}");
+    // On a slow machine, shore may freeze before it has told a command all about its order.
+    assert!(ends[0].iter().all(|(code, _)| matches!(code, Some(4 | 7 | 8))), "{ends:?}");
+    assert!(ends[1].iter().all(|&(code, _)| code == Some(7)), "{ends:?}");
 }
 
 #[test]
@@ -378,4 +413,36 @@ fn a_tracks_first_model_is_held_back_from_no_boat() {
     harbour.at_shore(&format!("publish model3 --version 3 --track sorter {KEY}"));
     harbour.at_shore("rollout 3 --stages 100 --track sorter");
     harbour.wait_until("the next version holds boats back", || trial()["held_back"][1].is_number());
+}
+
+#[test]
+fn a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on() {
+    let mut harbour = Harbour::running(&["auk"]);
+    for version in 2..=5 {
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+        if version <= 3 {
+            harbour.at_shore(&format!("rollback {version}"));
+        }
+    }
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "[notify]\ncommand = 'echo \"$DRIFTNET_KIND $DRIFTNET_TEXT\" >> woken'");
+    harbour.start("shore");
+    harbour.wait_until("shore has caught up", || {
+        let audit = harbour.status("shore")["fleet"]["audit"].take();
+        audit.as_array().unwrap().iter().any(|entry| entry["action"] == "caught_up")
+    });
+    harbour.wait_until("the metrics have the boat, and no recall", || {
+        let metrics = http(&harbour, "shore", "GET /metrics", "", "");
+        metrics.contains("driftnet_fleet_running{version=\"5\"} 1")
+            && metrics.contains("\ndriftnet_last_recall_timestamp_seconds 0\n")
+    });
+
+    // Notifications go out in order, so one that has not come before this one never will.
+    harbour.ok("rollback 4 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_until("someone is told", || harbour.read("shore/woken").contains("recalled Version 4"));
+    let woken = harbour.read("shore/woken");
+    assert_eq!(woken.matches("recalled Version").count(), 1, "{woken}");
 }

@@ -79,6 +79,9 @@ pub struct Basis {
     /// With a rotation: the labels and the exclusions of the versions that lose all their stages.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) voided: Vec<(TrackName, Version, Picks)>,
+    /// With a hold: a number that one of its boats obeys, and that the log has yet to reach.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) obeyed: Option<u32>,
     /// With a heading: the state before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) snapshot: Option<Box<State>>,
@@ -150,6 +153,9 @@ pub enum AuditAction {
     Delivered {
         delta_bytes: u64,
         timing: Timing,
+        /// What shore's config then said of the radio. Version 0.2.0 did not note it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        radio: Option<driftnet_node::Radio>,
     },
     /// This shore was made from a backup, or in another's place. What came after the entry before this one may be lost.
     Restored,

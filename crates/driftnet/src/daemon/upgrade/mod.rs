@@ -84,7 +84,8 @@ impl Upgrader {
         contents.is_planned_start = briefing.is_planned;
         contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
         let built = Vec::from_iter(contents.tracks.iter().flat_map(|it| it.built.clone()));
-        let slots = Vec::from_iter(built.iter().filter_map(slot_of));
+        let known = contents.records.iter().filter_map(|record| record.content.release());
+        let slots = Vec::from_iter(known.chain(&built).filter_map(slot_of));
         let mut history = launcher.as_ref().map(|_| TrialHistory::resume(config, &slots)).transpose()?;
         let is_displaced = |slot| history.as_ref().is_some_and(|it| it.is_displaced(&slot));
         let displaced = Vec::from_iter(built.into_iter().filter(|it| slot_of(it).is_some_and(is_displaced)));
@@ -96,6 +97,7 @@ impl Upgrader {
                 [running, kept, &briefing.slots.set_aside].iter().any(|slots| among(slots, it))
             };
             in_slots.extend(known.filter(is_in_a_slot).cloned());
+            track.runs_from_memory = kind_of(track.factory.track()) == Some(Kind::Config);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
             start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
@@ -176,6 +178,7 @@ impl Upgrader {
         {
             // The node now remembers the failure. If the operator orders a retry, the count begins again.
             self.forget(now, node, &slot);
+            self.history.iter_mut().for_each(|history| history.note_tried(&slot));
             return tracks.of(call.track).answer(now, node, call, Some(failure));
         }
         self.calls.insert(slot.kind, call);
@@ -193,7 +196,11 @@ impl Upgrader {
             ToDaemon::Kept => {
                 self.proof = None;
                 if let Some(Launcher { briefing, .. }) = &mut self.launcher {
-                    briefing.launch.trial.iter().for_each(|trial| briefing.slots.keep(&trial.slot));
+                    if let Some((trial, history)) = briefing.launch.trial.as_ref().zip(self.history.as_mut())
+                    {
+                        briefing.slots.keep(&trial.slot);
+                        history.note_tried(&trial.slot);
+                    }
                     self.in_slots
                         .retain(|it| slot_of(it).is_some_and(|it| briefing.slots.kept.contains(&it)));
                 }
@@ -237,6 +244,7 @@ impl Upgrader {
         // One thing changes at a time, so that a model is never judged by a config or program that is itself in doubt.
         let is_in_doubt = self.proof.is_some() || self.is_looking_back();
         node.bar_moves_forward(model_tracks(node).filter(|_| is_in_doubt).collect());
+        self.due_return(now, node).into_iter().for_each(|slot| self.return_to(now, node, slot));
         self.review_silence(now, node);
         // The program goes before the config, which may have keys that only the new program knows.
         for (kind, call) in std::mem::take(&mut self.calls) {
@@ -287,10 +295,30 @@ impl Upgrader {
             && self.proof.is_none()
             && !(self.is_ending || self.is_looking_back())
         {
-            let limit_s = timers::TRIAL_TIMEOUT.as_secs() as u32;
-            self.tell(ToLauncher::Try(Trial { slot, contact_s: Trial::NO_CONTACT, limit_s }));
-            self.end(now, node);
+            self.return_to(now, node, slot);
         }
+    }
+
+    fn return_to(&mut self, now: Time, node: &mut Node, slot: Slot) {
+        let limit_s = timers::TRIAL_TIMEOUT.as_secs() as u32;
+        self.tell(ToLauncher::Try(Trial { slot, contact_s: Trial::NO_CONTACT, limit_s }));
+        self.end(now, node);
+    }
+
+    /// A slot that has passed its trial here, was dropped through no fault of its own, and is again the newest that the
+    /// boat may run. The boat may need it to hear any station. But a trial makes the launcher drop whatever a look back has
+    /// left out, or crashes have set aside, and only shore's answer justifies that.
+    fn due_return(&self, now: Time, node: &Node) -> Option<Slot> {
+        let (history, launcher) = self.history.as_ref().zip(self.launcher.as_ref())?;
+        let due = node.ledgers().iter().filter(|it| node.has_move_due(it.track())).filter_map(|ledger| {
+            let newest = ledger.live().find(|release| ledger.allows(release, self.boat))?;
+            slot_of(newest).filter(|slot| history.is_displaced(slot) && node.has_built(newest))
+        });
+        let slots = &launcher.briefing.slots;
+        due.filter(|slot| {
+            !slots.attempts_on(slot).is_some_and(Attempts::are_used_up) && !slots.kept.contains(slot)
+        })
+        .find(|_| self.may_switch(now, node) && slots.set_aside.is_empty() && !self.is_looking_back())
     }
 
     /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
@@ -330,10 +358,12 @@ impl Upgrader {
                 return None;
             }
             // The config was sound when this run read it, and the boat may need it to fetch the repair.
-            (_, Some(running))
-                if running.kind == Kind::Config && self.proof.is_none() && self.is_live(&running) =>
-            {
-                return Some(Err("the config's file is being repaired".to_owned().into()));
+            (_, Some(running)) if self.proof.is_none() && self.is_live(&running) => {
+                if running.kind == Kind::Config {
+                    return Some(Err("the config's file is being repaired".to_owned().into()));
+                }
+                self.history.iter_mut().for_each(|history| history.note_damaged(&running));
+                self.forget(now, node, &running);
             }
             (_, running) => running.iter().for_each(|running| self.forget(now, node, running)),
         }

@@ -113,6 +113,15 @@ fn a_config_that_is_set_aside_still_gives_the_commands_for_a_revert() {
     assert_eq!(harbour.read("auk/has"), "1\n");
 }
 
+/// A daemon outlives its killed launcher by a moment, and `recover` fails for as long as that holds the data folder.
+fn restart(harbour: &mut Harbour, signal: Signal) {
+    harbour.stop("auk", signal);
+    harbour.wait_until("the daemon is gone", || {
+        harbour.run("recover --config auk/driftnet.toml").status.success()
+    });
+    harbour.start_with("auk", launcher());
+}
+
 fn taken_down_by_activate(own: &str) -> Harbour {
     ended_in_activate(own, Signal::KILL)
 }
@@ -131,8 +140,7 @@ fn ended_in_activate(own: &str, signal: Signal) -> Harbour {
     harbour = set_aside(harbour);
     for loads in 1..=3 {
         harbour.wait_until("`activate` runs", || harbour.read("auk/fatal").len() == loads);
-        harbour.stop("auk", signal);
-        harbour.start_with("auk", launcher());
+        restart(&mut harbour, signal);
     }
     harbour
 }
@@ -159,14 +167,51 @@ fn or_waits_until_the_boat_has_taken_a_better_config() {
     harbour.wait_on("auk", CONFIG, 3);
 }
 
-/// A known issue: journal/bugs/4.121-clean-stops-count-against-an-activate.md.
 #[test]
-#[should_panic(expected = "it gave up a sound command")]
 fn clean_stops_do_not_count_against_an_inherited_activate() {
     let harbour = ended_in_activate(SERVICE, Signal::TERM);
     harbour
         .wait_until("it loads", || harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3);
     assert_eq!(harbour.read("auk/fatal").len(), 4, "it gave up a sound command");
+}
+
+/// A known issue: journal/bugs/4.51-a-configs-command-takes-the-boat-down.md.
+#[test]
+#[should_panic(expected = "it started that detector again")]
+fn an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_too() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'echo own > by'\nstop = 'true'");
+    let harbour = harbour.launch(&["auk"]);
+    harbour.publish_config(2, "[detector]\nactivate = 'echo released > by'\nstop = 'true'");
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_on("auk", CONFIG, 2);
+    let mut harbour = set_aside(harbour);
+    for _ in 0..4 {
+        harbour.wait_on("auk", "default", 1);
+        harbour.wait_until("it has saved that the load ended", || {
+            harbour.read("auk/data/detectors.json").contains(r#""unended": {}"#)
+        });
+        restart(&mut harbour, Signal::KILL);
+    }
+    harbour.wait_on("auk", "default", 1);
+    assert!(harbour.read("auk/by") == "own\n", "it started that detector again");
+}
+
+/// A known issue: journal/bugs/4.109-past-the-last-good-config.md.
+#[test]
+#[should_panic(expected = "it fell past its last good config")]
+fn crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped() {
+    let harbour = Harbour::launched(&["auk"]);
+    for version in 2..=4 {
+        harbour.publish_config(version, &format!("[disk]\nscrub_mb_per_s = {version}"));
+        harbour.stage_on(CONFIG, version);
+        harbour.wait_on("auk", CONFIG, version);
+    }
+    harbour.at_shore(&format!("rollback 4 --track {CONFIG}"));
+    harbour.wait_on("auk", CONFIG, 3);
+    let harbour = set_aside(harbour);
+    thread::sleep(Duration::from_secs(40));
+    assert!(harbour.status_on("auk", CONFIG)["running"] == 2, "it fell past its last good config");
 }
 
 /// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.
