@@ -6,7 +6,7 @@ import time
 from harness.commands import must, office, publish, rotate, run, stage_for_all
 from harness.daemons import launch, start, stop
 from harness.detectors import STEADY
-from harness.fleets import configure, fleet, make_stations, restore_shore
+from harness.fleets import configure, fleet, lose_shore, make_stations
 from harness.models import model
 from harness.network import shell
 from harness.outcome import demand, needs_released, slow, until
@@ -120,7 +120,8 @@ def test_a_restored_shore_misses_a_boat_on_a_version_that_an_old_rotation_withdr
     not_upgraded.clear()
     must("import", FLEET / "amendments", "--withdraw")
     assert until(lambda: running("brant") == 1, 90), "brant did not leave version 2"
-    restore_shore(TOP / "backup")
+    lose_shore()
+    must("restore", TOP / "backup", "--out", TOP / "shore", at=".")
     configure("shore", ["auk", "brant"])
     start("shore")
     demand(until(is_listed, 90), f"auk is listed: {is_listed()}")
