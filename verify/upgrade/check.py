@@ -35,7 +35,8 @@ CHANGED_STEPS: list[tuple[str, str, str]] = [
     (
         "drill",
         "\nrestored_shore() {",
-        "\nis_current() { on shore status --json | grep 'may_be_old.:false' >/dev/null; }\nrestored_shore() {",
+        "\nis_current() { on shore status --json | grep 'may_be_old.:false' >/dev/null; }\n"
+        "restored_shore() {",
     ),
 ]
 

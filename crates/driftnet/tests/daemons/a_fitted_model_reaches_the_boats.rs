@@ -106,12 +106,15 @@ fn another_base_is_named_though_the_delta_is_within_its_budget() {
 fn no_older_base_is_advised_once_the_fitted_weights_are_published() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("shore");
-    (2..=3).for_each(|version| train(&harbour, version));
+    (2..=4).for_each(|version| train(&harbour, version));
     harbour.at_shore("publish model2 --key fleet/release.key");
     harbour.at_shore("fit model3 --budget 80kB --out fitted");
+    harbour.at_shore("fit model4 --budget 80kB --out another");
     harbour.at_shore("publish fitted --key fleet/release.key");
     fs::write(harbour.path("fitted/name"), "new labels").unwrap();
     assert_eq!(harbour.warnings("publish fitted --dry-run --config shore/driftnet.toml"), "");
+    let said = harbour.warnings("publish another --dry-run --config shore/driftnet.toml");
+    assert!(said.contains("Add `--base 2`"), "{said}");
 }
 
 #[test]

@@ -158,10 +158,10 @@ pub fn warn_if_unfitted(
 ) {
     let Some(note) = Note::of(model) else { return };
     let [len, budget] = [delta_len, note.budget].map(|bytes| ByteSize(bytes).display().si());
-    // A base with the same note has these fitted weights already.
-    let is_same_base = base.model.index == note.base_index
-        || Note::of(base_model) == Some(note)
-        || hash_of_weights(base_model).is_ok_and(|hash| hash == note.base_weights);
+    // A base that has these fitted weights already is as good as the one that they were fitted to.
+    let is_as_good = |weights| weights == note.base_weights || hash_of_weights(model).ok() == Some(weights);
+    let is_same_base =
+        base.model.index == note.base_index || hash_of_weights(base_model).is_ok_and(is_as_good);
     if is_same_base && delta_len <= note.budget + note.budget / 50 {
         return;
     }
