@@ -56,9 +56,3 @@ def fleet(*boats: str, aboard: str = "", ashore: str = "", started: bool = True)
 def lose_shore() -> None:
     kill("shore")
     shutil.rmtree(TOP / "shore")
-
-
-def restore_shore(backup: Path) -> None:
-    """Loses shore, and restores it without starting it."""
-    lose_shore()
-    must("restore", backup, "--out", TOP / "shore", at=".")
