@@ -9,10 +9,13 @@
 each took any rollback that was not given here.
 
 **Fix.** Both now ask `status/news.rs`. A rollback is no news if shore heard it together with its release, and a newer
-version is staged. Records come in any order, so that is decided once shore has compared records with the boats, or after two
+version is staged for every boat. Records come in any order, so that is decided once shore has compared records with the boats, or after two
 minutes. A rollback of an older version that comes later is still told.
 
 **Test.** `a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on`.
 
 **Cost.** While shore is catching up, word of a rollback whose release is new to it can be two minutes late. The alert is not
 delayed.
+
+**The first fix went too far.** It took any stage of a newer version for proof that the fleet had moved on. An independent check of the fix had a crew roll back the version that
+three boats in four ran, beside one canary of the next, and nobody was told. The test of that is `a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary`.

@@ -14,3 +14,9 @@ the result for every kind of secret. So it needs no list of each language's quot
 
 **Cost.** Passages of base64 are searched four times more, once for each alignment. Of other bytes, the new step reads about
 one in 40.
+
+**An independent check of the fix** still had the release key signed in two forms. Wrapped inside a JSON string, its short last line was dropped, because only white space
+was skipped before that. That is mended, and the test has both JSON forms.
+
+**What is left.** A key that is compressed and then put in base64 is missed. The search of base64 is called for each block of a file, and does not share the unpacker's
+limits on depth and size, so letting it unpack would let a small file keep `publish` busy for ever. `nor_packed_and_then_in_base64` is expected to fail.

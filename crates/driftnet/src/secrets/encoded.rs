@@ -33,7 +33,8 @@ fn next_passage(rest: &mut &[u8]) -> Option<Vec<u8>> {
         passage.extend(line);
         let near = &rest[..rest.len().min(WIDEST_GAP + SHORTEST_LINE)];
         let Some(gap) = next_line(near).filter(|_| !rest.starts_with(b"=")) else {
-            let last = rest.trim_ascii_start();
+            let is_first_digit = |&at: &usize| is_digit(near[at]) && !is_escape(&near[..=at]);
+            let last = &near[(0..near.len()).find(is_first_digit).unwrap_or(near.len())..];
             passage.extend(&last[..digits_in_front(last)]);
             return Some(passage);
         };
@@ -46,10 +47,14 @@ fn next_line(bytes: &[u8]) -> Option<usize> {
     let mut start = 0;
     while let Some(other) = bytes.get(start..start + SHORTEST_LINE)?.iter().rposition(|&it| !is_digit(it)) {
         start += other + 1;
-        // The letter of `\n` is no digit.
-        start += usize::from(bytes[start - 1] == b'\\' && matches!(bytes.get(start), Some(b'n' | b'r')));
+        start += usize::from(bytes.get(..=start).is_some_and(is_escape));
     }
     Some(start)
+}
+
+/// Whether the bytes end in `\n` or `\r`, whose letter is no digit.
+fn is_escape(bytes: &[u8]) -> bool {
+    matches!(bytes, [.., b'\\', b'n' | b'r'])
 }
 
 pub(super) fn digits_in_front(bytes: &[u8]) -> usize {

@@ -40,10 +40,11 @@ fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
             && is_near(release.unix_s)
             && !has_caught_up_since(release)
     });
-    let staged = fleet.audit.iter().filter(|it| matches!(it.action, AuditAction::Staged { .. }));
-    let mut staged = staged.map(|it| it.version).chain(fleet.trial.as_ref().map(|it| it.version));
+    let is_for_all = |it: &&Entry| matches!(it.action, AuditAction::Staged { percent: 100.0, .. });
+    let on_trial = fleet.trial.iter().filter(|it| it.percent == 100.0).map(|it| it.version);
+    let mut for_all = fleet.audit.iter().filter(is_for_all).map(|it| it.version).chain(on_trial);
     match came_with_its_release {
-        Some(true) if staged.any(|version| version > rollback.version) => News::None,
+        Some(true) if for_all.any(|version| version > rollback.version) => News::None,
         Some(true) | None if !fleet.recovered && is_near(fleet.unix_s) => News::Undecided,
         _ => News::Recall,
     }

@@ -420,6 +420,27 @@ fn a_tracks_first_model_is_held_back_from_no_boat() {
     harbour.wait_until("the next version holds boats back", || trial()["held_back"][1].is_number());
 }
 
+fn replace_shore(harbour: &mut Harbour) {
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "[notify]\ncommand = 'echo \"$DRIFTNET_KIND $DRIFTNET_TEXT\" >> woken'");
+    harbour.start("shore");
+}
+
+#[test]
+fn a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    harbour.publish(3);
+    harbour.at_shore("stage 3 --percent 50 --pin brant");
+    harbour.wait_running("auk", 2);
+    harbour.wait_running("brant", 3);
+    harbour.stop("shore", Signal::KILL);
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    replace_shore(&mut harbour);
+    harbour.wait_until("someone is told", || harbour.read("shore/woken").contains("recalled Version 2"));
+}
+
 #[test]
 fn a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on() {
     let mut harbour = Harbour::running(&["auk"]);
@@ -431,10 +452,7 @@ fn a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on()
         }
     }
     harbour.stop("shore", Signal::KILL);
-    fs::remove_dir_all(harbour.path("shore")).unwrap();
-    harbour.ok("new-shore --fleet fleet --out shore");
-    harbour.configure("shore", "[notify]\ncommand = 'echo \"$DRIFTNET_KIND $DRIFTNET_TEXT\" >> woken'");
-    harbour.start("shore");
+    replace_shore(&mut harbour);
     harbour.wait_until("shore has caught up", || {
         let audit = harbour.status("shore")["fleet"]["audit"].take();
         audit.as_array().unwrap().iter().any(|entry| entry["action"] == "caught_up")

@@ -167,7 +167,8 @@ fn nor_as_strings_of_source_code_or_in_base64() {
         pem("OPENSSH PRIVATE KEY", &ssh.concat()),
     ];
     let own = [76, 9999].map(|width| base64(harbour.read("fleet/release.key").as_bytes(), width));
-    for text in keys.iter().flat_map(|key| forms(key)).chain(own) {
+    let in_json = [serde_json::json!({ "key": own[0] }), serde_json::json!(Vec::from_iter(own[0].lines()))];
+    for text in keys.iter().flat_map(|key| forms(key)).chain(in_json.map(|it| it.to_string())).chain(own) {
         println!("{text}");
         fs::write(harbour.path("model2/settings"), text).unwrap();
         harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
@@ -176,4 +177,16 @@ fn nor_as_strings_of_source_code_or_in_base64() {
     fs::write(harbour.path("model2/settings"), String::from_iter(harmless.iter().flat_map(|it| forms(it))))
         .unwrap();
     harbour.ok("new-fleet other --model model2");
+}
+
+/// A known issue: journal/bugs/17.140-a-key-in-source-code-or-base64.md.
+#[test]
+#[should_panic(expected = "should fail cleanly")]
+fn nor_packed_and_then_in_base64() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.write_model(2);
+    let packed = zstd::encode_all(harbour.read("fleet/release.key").repeat(3).as_bytes(), 19).unwrap();
+    let text = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, packed);
+    fs::write(harbour.path("model2/settings"), text).unwrap();
+    harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
 }
