@@ -227,3 +227,23 @@ fn a_revert_past_a_corrupt_fallback_ends_on_that_once_it_is_repaired() {
     offer_second(&mut boat);
     assert_eq!(boat.has, Some(2));
 }
+
+#[test]
+fn the_rollback_of_an_old_version_does_not_move_a_boat_that_is_held_on_its_fallback() {
+    let mut boat = Aboard::on(4);
+    boat.ruin(4);
+    boat.pass_until(obeys, |boat| boat.says() == Some(3));
+    hold(&mut boat, 60 * MINUTE);
+    for _ in 0..120 {
+        for part in [Part::Delta, Part::Index, Part::Model] {
+            boat.bench.hear_part(&boat.version(4), part);
+        }
+        boat.pass(1, obeys);
+    }
+    boat = restart_held(boat);
+    boat.roll_back(2);
+    boat.pass(120, obeys);
+    assert_eq!(boat.has, Some(3));
+    hold(&mut boat, Duration::ZERO);
+    boat.pass_until(obeys, |boat| boat.has == Some(4));
+}

@@ -59,7 +59,10 @@ impl Activator {
         installed: &mut Installed,
         change: Change,
     ) {
-        self.owes_a_try = self.detector.is_reverting() || self.owes_a_try && !change.forward;
+        // A revert that ends on a newer version than it began with, or on the one that a hold keeps, has fallen past nothing.
+        let has_fallen =
+            self.detector.has_fallen_back_to(&change.release) && !installed.is_held_on(&change.release);
+        self.owes_a_try = has_fallen || self.owes_a_try && !change.forward;
         self.detector.handle_loaded(now, &change.release);
         self.silence.note_loaded();
         if let Some(seconds) = self.speeds.note_load(now - change.step_began) {
