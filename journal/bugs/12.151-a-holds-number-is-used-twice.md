@@ -21,3 +21,6 @@ clock for that hour, and so open the same gap to a shore that is put back by han
 `even_if_the_two_numbers_are_the_same` is expected to fail.
 
 **Cost.** One optional field in the log. A shore on 0.2.0 ignores it, and would give such an order the lower number.
+
+**An independent check of the fix** gave the burst for one track. The fix read only the default track's reports, so the bug showed again. It now reads every track's, and
+`a_restored_shores_hold_passes_the_lost_ones_of_every_track` shows that.

@@ -19,3 +19,6 @@ delayed.
 
 **The first fix went too far.** It took any stage of a newer version for proof that the fleet had moved on. An independent check of the fix had a crew roll back the version that
 three boats in four ran, beside one canary of the next, and nobody was told. The test of that is `a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary`.
+
+The same check found that a rollback still paged once the boats had forgotten its release, since the two then never come together. One that comes with no release, while a restored or
+replaced shore is catching up, now counts as old too: `nor_for_one_whose_release_the_boats_have_forgotten`.

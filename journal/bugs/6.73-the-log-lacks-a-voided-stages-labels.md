@@ -20,3 +20,6 @@ a thief's, and a thief's labels can only keep the version from boats.
 `the_labels_and_exclusions_of_a_stage_outlast_the_rotation_that_voids_it_and_its_rules_do_not`, in `parts`, fails without this.
 
 **Cost.** If a thief was the first to stage a version, and gave it labels, it must be published again to reach other boats.
+
+**An independent check of the fix** showed that cost on real daemons, and noted that a thief's exclusions last too, until they are switched off with `--exclude NAME:off`.
+We kept the fix. A restored or upgraded shore holds the same records whether such a stage was a thief's or its own, and the other mistake gives a model to boats that it was not made for.

@@ -19,3 +19,6 @@ of the same share, since that has no room for a further boat.
 Both tests failed first: `a_stage_for_everyone_by_hand_awaits_its_pinned_boat` and
 `a_pin_is_refused_if_no_stage_is_left_to_await_it_unless_the_order_is_a_repeat`. The random orders of
 `whatever_orders_and_restarts_come_each_stage_has_what_was_last_named` no longer include the one that is now refused.
+
+**An independent check of the fix** gave `stage 2 --percent 100 --pin` twice, as a pipeline does after a lost answer. The second stage left the pin out, since an earlier one had it,
+and the rollout completed without the boat. A stage by hand now repeats the pins of an earlier stage for everyone. The first of those two tests has that case.

@@ -96,8 +96,9 @@ pub fn draw(
             Style::Rollout { hold_back } if !is_for_everyone => urn.last_stage(order.fleet, hold_back),
             _ => Lots::default(),
         };
-        // A pin that an earlier stage has was awaited there, unless the operator did without it.
-        let is_new = |boat: &BoatId| stages.iter().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
+        // A pin that an earlier stage has was awaited there, unless the operator did without it, or is repeating that stage.
+        let passed = || stages.iter().filter(|it| it.boats.is_some() || order.style != Style::ByHand);
+        let is_new = |boat: &BoatId| passed().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
         lots.draws.extend(urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new))));
         return Ok(Cohort { boats: None, lots });
     }

@@ -62,6 +62,7 @@ impl Station {
         let (release, record) = MOVING.clone();
         Contents {
             is_the_daemons_own: false,
+            runs_from_memory: false,
             stop_owed_for: Default::default(),
             factory: FLEET.factory.release.clone(),
             tracks: Vec::new(),

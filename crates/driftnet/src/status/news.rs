@@ -40,6 +40,11 @@ fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
             && is_near(release.unix_s)
             && !has_caught_up_since(release)
     });
+    // Boats forget an old release, and keep its rollback.
+    let is_being_restored =
+        |it: &Entry| it.action == AuditAction::Restored && is_near(it.unix_s) && !has_caught_up_since(it);
+    let came_with_its_release =
+        came_with_its_release.or(fleet.audit.iter().any(is_being_restored).then_some(true));
     let is_for_all = |it: &&Entry| matches!(it.action, AuditAction::Staged { percent: 100.0, .. });
     let on_trial = fleet.trial.iter().filter(|it| it.percent == 100.0).map(|it| it.version);
     let mut for_all = fleet.audit.iter().filter(is_for_all).map(|it| it.version).chain(on_trial);

@@ -443,10 +443,23 @@ fn a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary(
 
 #[test]
 fn a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on() {
-    let mut harbour = Harbour::running(&["auk"]);
-    for version in 2..=5 {
+    assert_only_a_new_rollback_is_told(Harbour::running(&["auk"]), 5);
+}
+
+#[test]
+fn nor_for_one_whose_release_the_boats_have_forgotten() {
+    let mut harbour = crate::a_rotation_erases_nothing::shore_with_a_short_history();
+    harbour.configure("auk", "");
+    harbour.start("auk");
+    assert_only_a_new_rollback_is_told(harbour, 24);
+}
+
+fn assert_only_a_new_rollback_is_told(mut harbour: Harbour, newest: u32) {
+    for version in 2..=newest {
         harbour.release(version);
-        harbour.wait_running("auk", version);
+        if version <= 5 || version == newest {
+            harbour.wait_running("auk", version);
+        }
         if version <= 3 {
             harbour.at_shore(&format!("rollback {version}"));
         }
@@ -459,13 +472,14 @@ fn a_replacement_shore_pages_for_no_rollback_from_which_the_fleet_has_moved_on()
     });
     harbour.wait_until("the metrics have the boat, and no recall", || {
         let metrics = http(&harbour, "shore", "GET /metrics", "", "");
-        metrics.contains("driftnet_fleet_running{version=\"5\"} 1")
+        metrics.contains(&format!("driftnet_fleet_running{{version=\"{newest}\"}} 1"))
             && metrics.contains("\ndriftnet_last_recall_timestamp_seconds 0\n")
     });
 
     // Notifications go out in order, so one that has not come before this one never will.
-    harbour.ok("rollback 4 --key fleet/rollout.key --config auk/driftnet.toml");
-    harbour.wait_until("someone is told", || harbour.read("shore/woken").contains("recalled Version 4"));
+    let told = format!("recalled Version {}", newest - 1);
+    harbour.ok(&format!("rollback {} --key fleet/rollout.key --config auk/driftnet.toml", newest - 1));
+    harbour.wait_until("someone is told", || harbour.read("shore/woken").contains(&told));
     let woken = harbour.read("shore/woken");
     assert_eq!(woken.matches("recalled Version").count(), 1, "{woken}");
 }

@@ -368,7 +368,7 @@ fn a_spoilt_copy_of_the_new_rollout_key_is_noticed_before_the_rotation() {
     harbour.at_shore("rollback 2");
 }
 
-fn shore_with_a_short_history() -> Harbour {
+pub fn shore_with_a_short_history() -> Harbour {
     let mut harbour = Harbour::empty(&["auk"]);
     harbour.write_model(1);
     harbour.ok("new-fleet fleet --model model1 --history 16");

@@ -419,3 +419,21 @@ fn a_sisters_data_folder_does_not_bring_her_track() {
         harbour.refused("guard --track sorter --config auk/driftnet.toml", &[]);
     }
 }
+
+/// The burst of orders puts their numbers minutes ahead of the clock.
+#[test]
+fn a_restored_shores_hold_passes_the_lost_ones_of_every_track() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.at_shore("backup copy");
+    (0..300).for_each(|_| _ = harbour.at_shore("hold 0s brant --track sorter --timeout 0s"));
+    harbour.at_shore("hold 0s brant --track sorter --wait --timeout 2m");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    harbour.wait_until("brant has named its hold", || {
+        let boats = harbour.status("shore")["tracks"]["sorter"]["fleet"]["boats"].take();
+        boats.as_array().into_iter().flatten().any(|it| it["report"]["health"]["shore_hold"].is_u64())
+    });
+    harbour.at_shore("hold 6h brant --wait --timeout 2m");
+}

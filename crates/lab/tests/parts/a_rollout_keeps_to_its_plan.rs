@@ -303,15 +303,15 @@ fn a_pin_is_refused_if_no_stage_is_left_to_await_it_unless_the_order_is_a_repeat
 
 #[test]
 fn a_stage_for_everyone_by_hand_awaits_its_pinned_boat() {
-    for is_second in [false, true] {
+    for earlier_pins in [None, Some(&[][..]), Some(&[1][..])] {
         let mut sea = Sea::calm();
         sea.on_hold = set(&[1]);
-        if is_second {
-            sea.order(staging(100.0, &[], &[]));
+        if let Some(pins) = earlier_pins {
+            sea.order(staging(100.0, pins, &[]));
         }
         sea.order(staging(100.0, &[1], &[]));
         sea.sail(15 * MINUTE, well);
-        check!(sea, sea.finding().verdict != Verdict::Healthy, is_second);
+        check!(sea, sea.finding().verdict != Verdict::Healthy, earlier_pins);
         sea.on_hold.clear();
         let is_healthy = |sea: &Sea| sea.finding().verdict == Verdict::Healthy;
         check!(sea, sea.sail_until(15 * MINUTE, well, is_healthy).is_some());

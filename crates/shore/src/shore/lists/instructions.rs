@@ -62,7 +62,9 @@ impl Shore {
 
     /// The highest number that one of these boats obeys, if it is of an order that the log has lost.
     pub(crate) fn lost_number(&self, boats: &BitSet, clock: u32) -> Option<u32> {
-        let obeyed = boats.iter().filter_map(|boat| self.reports.report(BoatId(boat))?.health.shore_hold);
+        let tables = self.other_tracks.values().map(|it| &it.reports).chain([&self.reports]);
+        let obeyed =
+            tables.flat_map(|it| boats.iter().filter_map(|boat| it.report(BoatId(boat))?.health.shore_hold));
         obeyed
             .filter(|&it| !self.state.instructions.has_reached(it) && it.saturating_sub(clock) <= MOST_AHEAD)
             .max()
