@@ -11,7 +11,7 @@ Only the last was built.
 
 | Option | Why not |
 |---|---|
-| Let the entry that joins a fork suspend the tokens. | A replacement's restore makes no fork, and a shore does not take in an entry from before its oldest volume. We wrote a test of each, and both showed the bug. |
+| Let the entry that joins a fork suspend the tokens. | A replacement's restore makes no fork, and a shore does not take in an entry from before its oldest volume. |
 | Enter the restore again once every shore has merged. | Tokens work as soon as most have. |
 | Count the restores in each entry. | A snapshot of 0.2.0 drops the count, so two different sets could have one size. |
 | **Name the restores that the writer knew.** | Chosen. |

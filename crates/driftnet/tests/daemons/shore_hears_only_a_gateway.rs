@@ -43,22 +43,21 @@ fn a_restored_shore_fetches_a_later_release_from_it() {
 #[test]
 fn and_a_whole_model_if_the_deltas_are_gone() {
     let mut harbour = shore_and_gateway();
-    // A shore that kept more deltas would first wait three minutes for them.
-    for station in ["shore", "auk"] {
+    // Shore would rather have the model of version 3, and the delta from there. The gateway never builds that one.
+    for (station, deltas) in [("shore", 2), ("auk", 1)] {
         harbour.stop(station, Signal::TERM);
         let config = format!("{station}/driftnet.toml");
-        fs::write(harbour.path(&config), format!("disk.deltas = 1\n{}", harbour.read(&config))).unwrap();
-        harbour.start(station);
+        let text = format!("disk.deltas = {deltas}\n{}", harbour.read(&config));
+        fs::write(harbour.path(&config), text).unwrap();
     }
+    harbour.start("shore");
     harbour.at_shore("backup copy");
-    harbour.write_model(9);
-    for version in 2..=4 {
-        // Only the first delta has this file.
-        harbour.write_model(version);
-        harbour.copy("model9/weights/head", &format!("model{version}/extra"));
-        harbour.release(version);
-        harbour.wait_running("auk", version);
-    }
+    (2..=4).for_each(|version| harbour.publish(version));
+    harbour.start("auk");
+    harbour.wait_until("shore stages version 4", || {
+        harbour.run("stage 4 --percent 100 --config shore/driftnet.toml").status.success()
+    });
+    harbour.wait_running("auk", 4);
     harbour.stop("shore", Signal::KILL);
     fs::remove_dir_all(harbour.path("shore")).unwrap();
     harbour.ok("restore copy --out shore");
