@@ -13,7 +13,7 @@ had the same cause, which is that nothing but the log said how far the log had c
 | At its start, shore finds | It does |
 |---|---|
 | The log lacks that entry | It enters a restore. A lone shore first waits up to 30 seconds for its second place, and [takes no token meanwhile](bugs/10.21-a-token-before-the-second-place.md). |
-| The file is itself a copy | The same. The file holds its own time of birth, which no copy keeps. |
+| The file is itself a copy | The same, unless [the second place is as a clean stop left it](bugs/12.56-the-bookmark-misjudges-a-copy.md). The file holds its own time of birth, which no copy keeps. |
 | It is the first shore, has shared a log, and etcd is empty | It fills etcd under a broken seal, so [every shore is in doubt](bugs/12.30-empty-replacements-end-a-doubt.md). |
 
 One of several shores takes the restore back if the shared log is whole, as with any other. The bookmark moves only once
@@ -29,5 +29,5 @@ read, since its entries reached the data folder only at the next start. They are
 - Each entry costs one more small synced write, on a thread of its own. No order waits for it, and a stop waits two
   seconds at most. So a kill in the moment after an order can leave that one order out of the bookmark.
 - A shore whose last entry is only on a dead or unmounted disk now counts as restored.
-- A disk image puts the bookmark back too, and so does a copy from before the first start. A copy that runs from another
-  folder, and a shore that cannot write beside its config, have no bookmark.
+- A disk image puts the bookmark back too, and so does a copy from before the first start. A shore that cannot
+  write beside its config has no bookmark.

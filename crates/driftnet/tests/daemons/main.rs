@@ -63,6 +63,7 @@ mod root_locks_no_daemon_out;
 mod several_shores_refuse_an_outdated_upload;
 mod several_shores_share_one_log;
 mod shore_hears_only_a_gateway;
+mod shore_is_copied_or_moved;
 mod shore_keeps_spare_copies;
 mod shore_knows_its_own_disks;
 mod shore_says_why_a_boat_is_stuck;

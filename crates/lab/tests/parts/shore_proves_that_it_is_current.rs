@@ -437,6 +437,32 @@ fn one_of_several_that_is_put_back_counts_as_restored_only_if_the_log_is_lost_to
 
 #[test]
 fn a_restore_pauses_the_holdback_of_a_rollout_that_began_after_the_backup() {
+    restore_during_a_paused_holdback(false);
+}
+
+/// Several shores put what they hear into an empty log with no entries.
+#[test]
+fn even_if_its_stage_has_no_entry_after_the_restore() {
+    restore_during_a_paused_holdback(true);
+}
+
+#[test]
+fn but_not_that_of_a_later_rollout_whose_beginning_is_archived() {
+    let mut shore = restored();
+    shore.hear(1..=BOATS, |_| {});
+    shore.wait(5);
+    let hold_back = Some(HoldBack { percent: None, for_s: 600 });
+    let plan = Plan { stages: vec![25.0, 100.0], gate: true, hold_back, ..Plan::default() };
+    assert_eq!(shore.order(Order::Begin(NEW, plan)), Some(Ok(())));
+    (0..1100).for_each(|_| _ = shore.order(hold(0)));
+    shore.wait(30);
+    assert!(shore.view().audit.iter().all(|it| !matches!(it.action, AuditAction::Began(_))));
+    assert_eq!(shore.order(Order::Promote(NEW)), Some(Ok(())));
+    shore.wait(10);
+    assert!(shore.percent() == 100.0 && !shore.view().rollout.unwrap().paused, "it is paused");
+}
+
+fn restore_during_a_paused_holdback(has_the_records: bool) {
     use crate::sea::{MINUTE, Sea, plan, well};
     let has_held_boats = |sea: &Sea| !sea.shore.view().trial.unwrap().held_back.is_empty();
     let hold_back = Some(HoldBack { percent: None, for_s: 600 });
@@ -445,6 +471,10 @@ fn a_restore_pauses_the_holdback_of_a_rollout_that_began_after_the_backup() {
     sea.sail(MINUTE, well);
     let records = Vec::from_iter(sea.shore.node.ledger().records().cloned());
     sea.shore.lose_disk();
+    if has_the_records {
+        sea.shore.restart();
+        records.iter().for_each(|record| _ = sea.shore.submit(record));
+    }
     mark_restored(&mut sea.shore);
     sea.shore.restart();
     records.iter().for_each(|record| _ = sea.shore.submit(record));

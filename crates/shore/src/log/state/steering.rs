@@ -22,6 +22,9 @@ pub(crate) struct Steering {
     /// The paused versions, but for that of the rollout under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     also_paused: BTreeSet<Version>,
+    /// The versions that have been resumed with no rollout under way, since the last restore.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    also_resumed: BTreeSet<Version>,
     #[serde(skip_serializing_if = "Settings::is_unused")]
     settings: Settings,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
@@ -77,10 +80,14 @@ impl Steering {
                 self.flip(Switch { at, version: Some(version), paused: true });
             }
             AuditAction::Resumed => {
+                self.also_resumed.extend(self.rollout_of(version).is_none().then_some(version));
                 self.also_paused.remove(&version);
                 self.flip(Switch { at, version: Some(version), paused: false });
             }
-            AuditAction::Restored => self.flip(Switch { at, version: None, paused: true }),
+            AuditAction::Restored => {
+                self.also_resumed.clear();
+                self.flip(Switch { at, version: None, paused: true });
+            }
             // Shore cannot tell what the operator last wanted, and waiting is the safe guess.
             AuditAction::Rejoined | AuditAction::Unreadable { .. } => {
                 self.is_stuck |= self.rollout.as_ref().is_some_and(|it| !it.paused);
@@ -125,6 +132,11 @@ impl Steering {
         self.rollout_of(version).map_or(self.also_paused.contains(&version), |it| it.paused)
     }
 
+    /// Whether the log says if this version is to go on.
+    pub fn has_a_word_on(&self, version: Version) -> bool {
+        self.rollout_of(version).is_some() || self.is_paused(version) || self.also_resumed.contains(&version)
+    }
+
     /// All that orders have named for the version.
     pub fn named(&self, version: Version) -> Named {
         self.settings.of(version, self.rollout_of(version))
@@ -162,6 +174,7 @@ impl Steering {
             merged.flip(earlier.switch);
         }
         merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
+        merged.also_resumed.extend(&earlier.also_resumed);
         merged.settings.merge(&earlier.settings);
         merged.keeps_pauses |= earlier.keeps_pauses;
         merged

@@ -16,7 +16,7 @@ use driftnet_store::Noted;
 use super::Recovery;
 use crate::{
     findings::Unproven,
-    log::{AuditAction, Author, Entry, LocalLog, State},
+    log::{AuditAction, Author, Ending, Entry, LocalLog, State},
     shore::Shore,
 };
 
@@ -160,20 +160,15 @@ impl Shore {
         if self.state.restores.is_empty() || !self.recovery.has_met_a_boat {
             return false;
         }
-        let is_unknown = |&version: &Version| {
-            let since = self.log.entries().iter().rev().take_while(|it| it.action != AuditAction::Restored);
-            let mut is_staged = false;
-            for entry in since.filter(|it| (it.track, it.version) == (self.track, version)) {
-                match entry.action {
-                    AuditAction::Began(_) | AuditAction::Paused | AuditAction::Resumed => return false,
-                    AuditAction::Staged { percent, by } => {
-                        is_staged |= percent == 100.0 && by != Author::Shore
-                    }
-                    _ => {}
-                }
-            }
-            is_staged && !self.state.track(self.track).steering.is_paused(version)
+        let state = self.state.track(self.track);
+        let has_ended_here = |version| {
+            let is_done = |ending: Option<Ending>, percent: f64| {
+                ending == Some(Ending::Complete) || ending.is_some() && percent == 100.0
+            };
+            state.releases.all().any(|(it, facts)| it == version && is_done(facts.ending, facts.staged_here))
         };
+        let is_unknown =
+            |&version: &Version| !state.steering.has_a_word_on(version) && !has_ended_here(version);
         let holding =
             self.node.ledger_of(self.track).staged().filter(|(_, it)| !it.plan.lots.held.is_empty());
         let unknown = holding.map(|(release, _)| release.version).find(is_unknown);
