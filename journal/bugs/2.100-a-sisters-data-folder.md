@@ -12,23 +12,28 @@
 
 **Not taken.** To check every mark at every start would send boats back when a rotation or forgetting removes an old stage.
 
-**Her tracks.** The boat still took any track that the sister had run for one of its own, and loaded its version 1. The store now
-takes back every mark and offer of a track that the boat's labels rule out, and removes that track's `current`. A boat that
-really ran the track before it lost the label still minds it, by its own record in the second place.
+**Her tracks: an attempt that failed.** The boat takes any track that the sister has run for one of its own, and loads its version 1.
+For a while the store took back every offer of a track that the boat's labels rule out, trusting that a boat which had really run the
+track would mind it by its own record in the second place. An independent check of the fixes enrolled a boat again under a new name,
+without its label. That record then bears the old number in both places, and counts as absent. So the boat only relayed the track, and
+its detector kept a rolled-back version for good. That is worse than the old bug, and the attempt was undone.
 
 **A sister on 0.2.0.** That version writes no name, so her folder looks like the boat's own on the day of its upgrade. The signed
 stages can still tell: in a folder with no name, a version loses its mark if it has stages and none includes this boat.
+An independent check of the fixes found that this sent a boat back to version 1 on its own data, on the day of its upgrade, since a
+rotation had voided its stage and kept a narrower one. The rule now holds only in a fleet that has had no rotation.
 
 **Tests.** `a_sisters_data_folder_does_not_put_a_boat_in_her_stage`, `a_sisters_data_folder_does_not_pass_a_boats_own_check`,
-`a_sisters_data_folder_does_not_end_a_hold`, `a_sisters_data_folder_does_not_bring_her_track` and
-`nor_does_a_folder_that_names_no_boat_put_it_in_her_stage`.
+`a_sisters_data_folder_does_not_end_a_hold`, `nor_does_a_folder_that_names_no_boat_put_it_in_her_stage`,
+`a_boat_that_is_enrolled_again_without_the_label_still_heeds_a_rollback` and
+`a_boats_own_folder_with_no_name_keeps_a_version_whose_stage_a_rotation_has_voided`.
 
-**Cost.** One small read at each start, and a boat with a named sister's folder starts on the factory model. A boat that upgrades
-from 0.2.0 goes back one version if a rotation has voided its stage and kept a narrower one.
+**Cost.** One small read at each start, and a boat with a named sister's folder starts on the factory model.
 
-**What is left.** A folder with no name is believed about a version that is staged for both boats. So it passes the boat's `check`
-and its hold, and can bring a track. Nothing that the store reads sets it apart from the boat's own folder, in which the boat passed that
+**What is left.** Any sister's folder can bring a track. One with no name is believed about a version that is staged for both boats,
+and after a rotation about any version. So it passes the boat's `check` and its hold. Nothing that the store reads sets it apart from the boat's own folder, in which the boat passed that
 `check`, or has since lost the label: the records keep only a label's latest members. To distrust it would send every boat to its factory model at
 the upgrade. A name in the second place alone is no proof either, since a full disk or one lost file leaves just that.
-`nor_does_such_a_folder_pass_its_check` is expected to fail. The packaged `guard` and `recover` of 0.2.0 believe any folder until
+`a_sisters_data_folder_does_not_bring_her_track`, `nor_does_such_a_folder_pass_its_check` and
+`nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation` are expected to fail. The packaged `guard` and `recover` of 0.2.0 believe any folder until
 the new daemon has opened it.

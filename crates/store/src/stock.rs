@@ -45,10 +45,8 @@ impl Stock<'_> {
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));
         contents.is_unsettled = store.records().is_unsettled(track, self.from_second);
 
-        let releases = || self.releases.iter().filter(|release| release.track() == track);
-        store.disown_track(self.last_user, &contents, releases());
         self.add_factory(&mut contents);
-        for release in releases() {
+        for release in self.releases.iter().filter(|release| release.track() == track) {
             let held = self.held(release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             contents.has_run |= store.records().is_offered(release);

@@ -294,18 +294,6 @@ impl DetectorRecord {
         }
     }
 
-    /// Call when the run ends in order, which shows that no `activate` of its has taken the boat down.
-    pub fn finish(&self) {
-        let mut state = self.state();
-        let State { entries, noted, .. } = &mut *state;
-        let taken_back = noted.iter().filter_map(|track| entries.unended.remove(track)).count();
-        let saving = (taken_back > 0).then(|| state.save()).flatten();
-        drop(state);
-        for answer in saving.iter().flat_map(|it| [&it.data, &it.second]) {
-            let _ = answer.recv_timeout(timers::DETECTOR_RECORD_TIMEOUT);
-        }
-    }
-
     /// Adds this name, and returns all that the boat has had.
     pub fn names_with(&self, name: &str) -> BTreeSet<String> {
         let names = &mut self.state().entries.names;

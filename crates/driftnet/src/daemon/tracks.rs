@@ -84,7 +84,6 @@ impl Tracks {
     }
 
     pub fn finish(self) {
-        self.setup.record.finish();
         self.all.into_values().for_each(|track| track.stop_deadline.finish());
     }
 }

@@ -446,3 +446,46 @@ fn nor_does_such_a_folder_pass_its_check() {
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it took a version that it has never checked");
 }
+
+/// Brant is version 2's canary. A rotation has voided the later stage by which auk took it too. Both boats are off.
+fn with_a_voided_stage() -> Harbour {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 3 --pin brant --exclude auk");
+    harbour.wait_running("brant", 2);
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
+    harbour.stop("brant", Signal::TERM);
+    harbour.stop("shore", Signal::TERM);
+    harbour.ok("rotate rollout --fleet fleet --records records");
+    harbour.ok("import fleet/amendments --withdraw --config auk/driftnet.toml");
+    harbour.stop("auk", Signal::TERM);
+    harbour
+}
+
+#[test]
+fn a_boats_own_folder_with_no_name_keeps_a_version_whose_stage_a_rotation_has_voided() {
+    let harbour = with_a_voided_stage();
+    fs::remove_file(harbour.path("auk/data/detectors.json")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 2), "the boat lost its own version");
+}
+
+/// A known issue: journal/bugs/2.100-a-sisters-data-folder.md.
+#[test]
+#[should_panic(expected = "it ran a version that no stage gives it")]
+fn nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 3 --pin auk --exclude brant");
+    harbour.wait_running("auk", 2);
+    harbour.at_shore("export records --records-only");
+    harbour.stop("shore", Signal::TERM);
+    harbour.ok("rotate rollout --fleet fleet --records records");
+    harbour.ok("import fleet/amendments --config auk/driftnet.toml");
+    copy_the_data_folder(&mut harbour);
+    fs::remove_file(harbour.path("brant/data/detectors.json")).unwrap();
+    harbour.ok("recover --config brant/driftnet.toml");
+    assert!(harbour.is_current("brant", 1), "it ran a version that no stage gives it");
+}

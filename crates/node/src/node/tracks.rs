@@ -73,9 +73,14 @@ impl Node {
         self.with_track(track, |track, _| track.doubt_detector());
     }
 
-    /// Whether the release is built here, and not known to be damaged.
+    /// Whether the release is built here, and is neither known nor suspected to be damaged.
     pub fn has_built(&self, release: &Release) -> bool {
-        self.track(release.track()).installed().has(release)
+        self.track(release.track()).has_built(release)
+    }
+
+    /// Whether a hold keeps the boat on this release.
+    pub fn is_held_on(&self, release: &Release) -> bool {
+        self.track(release.track()).installed().is_held_on(release)
     }
 
     /// The versions that the track's detector may have.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
 use driftnet_release::{Content, Record, Release, Stamp, TrackName, Version};
-use driftnet_store::Contents;
+use driftnet_store::{Contents, Mark};
 
 pub(crate) use self::versions::Demand;
 pub use self::{holds::CrewsHold, status::Activity};
@@ -136,6 +136,12 @@ impl Track {
         if contents.is_unsettled {
             track.suspect(now, ledger);
         }
+        // The daemon returns to such a version with no `check`, and an earlier run may have left it for its damage.
+        for (release, mark) in &contents.marks {
+            if contents.is_the_daemons_own && matches!(mark, Mark::PassedOver(_)) {
+                track.scrubber.doubt_model(release);
+            }
+        }
         track
     }
 
@@ -166,6 +172,10 @@ impl Track {
 
     pub fn doubt_detector(&mut self) {
         self.activator.doubt();
+    }
+
+    pub fn has_built(&self, release: &Release) -> bool {
+        self.installed.has(release) && !self.scrubber.doubted().contains(&release.id())
     }
 
     pub fn detector_may_have(&self) -> impl Iterator<Item = &Release> {

@@ -310,9 +310,10 @@ impl Upgrader {
     /// left out, or crashes have set aside, and only shore's answer justifies that.
     fn due_return(&self, now: Time, node: &Node) -> Option<Slot> {
         let (history, launcher) = self.history.as_ref().zip(self.launcher.as_ref())?;
-        let due = node.ledgers().iter().filter(|it| node.has_move_due(it.track())).filter_map(|ledger| {
+        let due = node.ledgers().iter().filter_map(|ledger| {
             let newest = ledger.live().find(|release| ledger.allows(release, self.boat))?;
-            slot_of(newest).filter(|slot| history.is_displaced(slot) && node.has_built(newest))
+            let is_due = node.has_move_due(ledger.track()) || node.is_held_on(newest);
+            slot_of(newest).filter(|slot| is_due && history.is_displaced(slot) && node.has_built(newest))
         });
         let slots = &launcher.briefing.slots;
         due.filter(|slot| {

@@ -258,10 +258,15 @@ fn nor_is_it_if_the_boat_restarts_before_the_repair() {
 
 /// The boat is alone, and has started again since its kept program was damaged beyond its delta.
 fn with_a_ruined_program() -> Harbour {
+    with_a_program_ruined_after(|_| {})
+}
+
+fn with_a_program_ruined_after(prepare: impl Fn(&Harbour)) -> Harbour {
     let mut harbour = having_kept(&[]);
     harbour.publish_script(2, "");
     harbour.stage_on(PROGRAM, 2);
     harbour.wait_on("auk", PROGRAM, 2);
+    prepare(&harbour);
     harbour.at_shore("export everything");
     harbour.stop("shore", Signal::TERM);
     let starts = harbour.events("auk", "started").len();
@@ -273,6 +278,24 @@ fn with_a_ruined_program() -> Harbour {
 #[test]
 fn a_boat_returns_to_its_repaired_program_without_shore() {
     let harbour = with_a_ruined_program();
+    harbour.wait_on("auk", PROGRAM, 1);
+    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.wait_on("auk", PROGRAM, 2);
+}
+
+#[test]
+fn and_spends_no_trial_on_it_before_the_repair() {
+    let harbour = with_a_ruined_program();
+    harbour.wait_on("auk", PROGRAM, 1);
+    thread::sleep(Duration::from_secs(60));
+    assert!(harbour.events("auk", "went_back").is_empty(), "it tried the damaged program");
+    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.wait_on("auk", PROGRAM, 2);
+}
+
+#[test]
+fn and_returns_to_it_under_a_hold() {
+    let harbour = with_a_program_ruined_after(|harbour| _ = harbour.ok("hold 6h --config auk/driftnet.toml"));
     harbour.wait_on("auk", PROGRAM, 1);
     harbour.ok("import everything --config auk/driftnet.toml");
     harbour.wait_on("auk", PROGRAM, 2);
