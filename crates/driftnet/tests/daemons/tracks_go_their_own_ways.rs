@@ -432,8 +432,8 @@ fn a_sisters_data_folder_does_not_bring_her_track() {
     harbour.copy("brant/data", "auk/data");
     harbour.start("auk");
     let start = Instant::now();
-    harbour.wait_until("it loads the track, or two minutes have passed", || {
-        !harbour.read("auk/loads").is_empty() || start.elapsed().as_secs() > 120
+    harbour.wait_until("it loads the track, or 100 s have passed", || {
+        !harbour.read("auk/loads").is_empty() || start.elapsed().as_secs() > 100
     });
     assert!(harbour.read("auk/loads").is_empty(), "it ran a track whose label it never had");
 }

@@ -295,7 +295,7 @@ fn and_spends_no_trial_on_it_before_the_repair() {
 
 #[test]
 fn and_returns_to_it_under_a_hold() {
-    let harbour = with_a_program_ruined_after(|harbour| _ = harbour.ok("hold 6h --config auk/driftnet.toml"));
+    let harbour = with_a_program_ruined_after(|harbour| _ = harbour.at_shore("hold 6h auk --wait"));
     harbour.wait_on("auk", PROGRAM, 1);
     harbour.ok("import everything --config auk/driftnet.toml");
     harbour.wait_on("auk", PROGRAM, 2);
