@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 493, 352 are fixed, 65 are partly fixed, 42 are open, and 34 are limits that no station can avoid, or that break no promise.
+Of the 533, 395 are fixed, 73 are partly fixed, 28 are open, and 37 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -36,7 +36,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | A withdrawn config that failed takes the good commands with it | fixed | [1.80](1.80-a-withdrawn-config-takes-good-commands-with-it.md) |
 | 1. What the detector has loaded | `guard` refuses a sound model for a stray file | fixed | [1.81](1.81-guard-refuses-a-sound-model-for-a-stray-file.md) |
 | 1. What the detector has loaded | The deputies of several dead daemons all run `stop` | fixed | [1.102](1.102-several-deputies-run-stop-at-once.md) |
-| 1. What the detector has loaded | Withdrawn commands leave their model running | partly fixed | [1.120](1.120-withdrawn-commands-leave-their-model-running.md) |
+| 1. What the detector has loaded | Withdrawn commands leave their model running | fixed | [1.120](1.120-withdrawn-commands-leave-their-model-running.md) |
 | 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A lost data folder takes the released config and program with it | fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
 | 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
@@ -72,12 +72,16 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | A restart moves a boat that is held on its fallback | fixed | [2.86](2.86-a-restart-moves-a-boat-that-is-held-on-its-fallback.md), [326](../326-a-hold-names-a-version.md) |
 | 2. Unknown taken for absent | A sister's data folder brings her stages, and ends a hold | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A held boat does not return to its version, in three ways | fixed | [2.101](2.101-a-held-boat-does-not-return.md) |
-| 2. Unknown taken for absent | A sister's data folder makes a boat run a track whose label it never had | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A sister's data folder makes a boat run a track whose label it never had | open | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A sister's data folder skips `check`, or leaves the boat with no model | fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A sister's data folder and a slow second place move a held boat | fixed | [2.100](2.100-a-sisters-data-folder.md) |
-| 2. Unknown taken for absent | A data folder from a sister on 0.2.0 runs an unstaged model | open | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A data folder from a sister on 0.2.0 runs an unstaged model | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A hold that arrives during a swap is saved with the old version | fixed | [2.120](2.120-a-hold-in-a-swap.md) |
-| 2. Unknown taken for absent | An old data folder's ended hold moves a later one to the older version | fixed | [2.121](2.121-an-ended-lease-caps-a-hold.md) |
+| 2. Unknown taken for absent | An old data folder's ended hold moves a later one to the older version | partly fixed | [2.121](2.121-an-ended-lease-caps-a-hold.md) |
+| 2. Unknown taken for absent | The rollback of an old version moves a held boat | fixed | [2.175](2.175-an-old-rollback-moves-a-held-boat.md) |
+| 2. Unknown taken for absent | A boat that is enrolled again disowns its running detector | fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | The upgrade from 0.2.0 steps a boat back after a rotation | fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A mute boat behind a gateway loads a rolled-back version | partly fixed | [2.140](2.140-no-summary-crosses-the-backhaul.md) |
 | 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
 | 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
 | 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
@@ -121,10 +125,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | Corruption drops a kept config | partly fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
 | 4. Upgrades | A look back judges the model by an outdated `health` | fixed | [4.107](4.107-a-look-back-uses-an-old-health.md) |
 | 4. Upgrades | A held boat looks back | limit | [4.108](4.108-a-held-boat-looks-back.md) |
-| 4. Upgrades | Three rollbacks at once, or crashes, send a boat past its last good config | open | [4.109](4.109-past-the-last-good-config.md) |
+| 4. Upgrades | Three rollbacks at once, or crashes, send a boat past its last good config | partly fixed | [4.109](4.109-past-the-last-good-config.md) |
 | 4. Upgrades | A boat deletes the config that it is about to try | fixed | [4.110](4.110-a-boat-deletes-the-config-that-it-is-about-to-try.md) |
-| 4. Upgrades | A damaged config that stays in force is reported as stopped | open | [4.120](4.120-a-damaged-config-is-reported-as-stopped.md) |
+| 4. Upgrades | A damaged config that stays in force is reported as stopped | partly fixed | [4.120](4.120-a-damaged-config-is-reported-as-stopped.md) |
 | 4. Upgrades | Three clean stops count as an `activate` that takes the boat down | open | [4.121](4.121-clean-stops-count-against-an-activate.md) |
+| 4. Upgrades | An `activate` that reboots the boat in order is never put off | fixed | [4.121](4.121-clean-stops-count-against-an-activate.md) |
+| 4. Upgrades | A held boat does not return to its repaired program without shore | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
+| 4. Upgrades | A lone boat uses up its trials on a damaged program | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
 | 5. Healthy by default | Boats that boot into a release are always healthy | fixed | [5.1](5.1-a-boat-boots-into-a-release.md) |
 | 5. Healthy by default | Light haze passes canaries that have collapsed | fixed | [5.2](5.2-a-haze-excuses-a-collapse.md) |
 | 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed | [5.3](5.3-the-last-stage-passes-sick.md) |
@@ -143,7 +150,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | Boats on 0.2.0 with no score show a false fault under a new shore | open | [5.32](5.32-an-old-boat-shows-a-false-fault.md) |
 | 5. Healthy by default | A score of 0 beside `errors=0` is hidden, and the release passes | fixed | [5.30](5.30-a-score-that-equals-a-metric-is-hidden.md) |
 | 5. Healthy by default | A lone metric that once exceeds 1 is judged as the score | fixed | [5.31](5.31-a-lone-metric-above-one.md) |
-| 5. Healthy by default | A stage of five passes with one dead canary | open | [362](../362-the-old-demands.md) |
+| 5. Healthy by default | A stage of five passes with one dead canary | partly fixed | [6.132](6.132-a-stage-of-five-passes-with-a-dead-canary.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
 | 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
@@ -155,7 +162,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | Ending a holdback by hand resets the drop | fixed | [6.8](6.8-a-stage-resets-the-rules.md) |
 | 6. Evidence and its release | Held back canaries blame the next release | fixed | [6.9](6.9-held-back-canaries-blame-the-next.md) |
 | 6. Evidence and its release | Canaries that hear late are compared with nobody | fixed | [6.10](6.10-late-canaries-have-no-controls.md) |
-| 6. Evidence and its release | A sound boat is sometimes called unhealthy | open | [run 9412](../checks.md#twelve-runs-on-f7173dfe) |
+| 6. Evidence and its release | A sound boat is sometimes called unhealthy | partly fixed | [6.133](6.133-one-frame-makes-a-mate.md), [run 9412](../checks.md#twelve-runs-on-f7173dfe) |
 | 6. Evidence and its release | A quick fix is measured against a sick release that reached every boat | partly fixed | [6.21](6.21-a-fix-hides-behind-a-release-for-everyone.md) |
 | 6. Evidence and its release | An earlier haze excuses a collapse | fixed | [6.22](6.22-an-earlier-haze-excuses-a-collapse.md) |
 | 6. Evidence and its release | A sick version is not recalled once its fix is rolled back | fixed | [6.23](6.23-a-sick-fallback-is-never-recalled.md) |
@@ -179,13 +186,17 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | A rollout's labels are confirmed and ignored beside a stage that is being saved | fixed | [6.70](6.70-a-rollout-beside-a-stage.md) |
 | 6. Evidence and its release | A backup's old rules replace those of a later stage | fixed | [6.71](6.71-a-backups-rules-outrank-a-later-stage.md) |
 | 6. Evidence and its release | A new command resets a version's rules at a shore on 0.2.0 | fixed | [6.72](6.72-an-old-shore-gets-default-rules.md) |
-| 6. Evidence and its release | A rotation loses a version's labels at a restored or upgraded shore | partly fixed | [6.73](6.73-the-log-lacks-a-voided-stages-labels.md) |
-| 6. Evidence and its release | A pin is confirmed and ignored if no stage below 100% follows | partly fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
+| 6. Evidence and its release | A rotation loses a version's labels at a restored or upgraded shore | fixed | [6.73](6.73-the-log-lacks-a-voided-stages-labels.md) |
+| 6. Evidence and its release | A pin is confirmed and ignored if no stage below 100% follows | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
 | 6. Evidence and its release | A repeated `rollout` tells the first that it was replaced | fixed | [6.75](6.75-a-repeated-rollout-counts-as-another.md) |
 | 6. Evidence and its release | A holdback never ends once all the other boats have moved on | fixed | [6.76](6.76-a-holdback-never-ends.md) |
-| 6. Evidence and its release | A reused number clears a boat that has heard a list and not the rotation | open | [6.77](6.77-a-reused-number-clears-a-boat.md) |
+| 6. Evidence and its release | A reused number clears a boat that has heard a list and not the rotation | fixed | [6.77](6.77-a-reused-number-clears-a-boat.md) |
 | 6. Evidence and its release | The holdback of a track's first model leaves boats with no model | fixed | [6.78](6.78-a-first-model-is-held-back.md) |
 | 6. Evidence and its release | A warning's advice ends the holdback | fixed | [6.79](6.79-a-warnings-advice-ends-the-holdback.md) |
+| 6. Evidence and its release | A repeated rollout completes at once while its version alerts | fixed | [6.130](6.130-a-repeated-rollout-completes-beside-an-alert.md) |
+| 6. Evidence and its release | `--metric NAME:off` is confirmed for a metric that nothing watches | fixed | [6.131](6.131-an-unwatched-metric-is-switched-off.md) |
+| 6. Evidence and its release | A repeated stage for everyone drops its pin | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
+| 6. Evidence and its release | A thief's labels outlast the rotation that voids its stage | limit | [6.73](6.73-the-log-lacks-a-voided-stages-labels.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | partly fixed | [7.1](7.1-a-late-fall-only-alerts.md), [306](../306-falls-beside-steady-neighbours.md) |
 | 7. Thin evidence | A sickness of a few boats only alerts | partly fixed | [7.2](7.2-a-sick-island-only-alerts.md) |
 | 7. Thin evidence | Small fleets miss many sick releases | partly fixed | [7.11](7.11-small-fleets-have-no-holdback.md), [308](../308-small-fleets-and-what-stays-open.md) |
@@ -195,10 +206,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 7. Thin evidence | Some recalls are slower than in 0.1.0 | partly fixed | [7.6](7.6-verdicts-slower-than-before.md) |
 | 7. Thin evidence | A gate lets crashes of pinned boats recall | fixed | [7.7](7.7-a-gate-lets-pinned-crashes-recall.md), [307](../307-a-fresh-lot-confirms-a-fault.md) |
 | 7. Thin evidence | Unrelated crashes of the canaries recall a good release | partly fixed | [7.8](7.8-reboots-of-the-canaries.md) |
-| 7. Thin evidence | A storm recalls a good release that every boat runs | open |  |
+| 7. Thin evidence | A storm recalls a good release that every boat runs | open | [L3](L3-the-same-evidence.md) |
 | 7. Thin evidence | Boats that sail out of range recall a good release | partly fixed | [7.9](7.9-an-outage-recalls-a-release.md) |
 | 7. Thin evidence | An uneven storm recalls a good release | open | [7.13](7.13-an-uneven-storm.md) |
-| 7. Thin evidence | Captured boats recall a good release | open |  |
+| 7. Thin evidence | Captured boats recall a good release | open | [L3](L3-the-same-evidence.md) |
 | 7. Thin evidence | Captured or absent canaries hold up a good release | partly fixed | [7.6](7.6-verdicts-slower-than-before.md) |
 | 7. Thin evidence | Slow reports lengthen a short soak | open | [7.14](7.14-slow-reports-lengthen-a-soak.md) |
 | 7. Thin evidence | A storm that begins as a stage switches recalls a good release | partly fixed | [7.10](7.10-a-storm-at-the-switch-recalls.md), [332](../332-mates-are-measured-from-one-baseline.md) |
@@ -222,6 +233,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 8. Stages as shares | `rollout --wait` exits 0 for a replaced rollout, once its beginning is archived | fixed | [8.40](8.40-a-wait-loses-its-archived-plan.md) |
 | 8. Stages as shares | A rollout straight to 100% gives no warning | fixed | [8.41](8.41-no-warning-without-canaries.md) |
 | 8. Stages as shares | `rollout --wait` exits 0 for a last stage that was never found healthy | fixed | [8.42](8.42-a-promoted-rollout-passes-for-healthy.md) |
+| 8. Stages as shares | A repeated `rollout` at a leader on 0.2.0 ends a pause | open | [8.31](8.31-an-old-follower-ends-a-pause.md) |
 | 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A withdrawal at a follower is never entered | fixed | [9.2](9.2-a-withdrawal-is-never-entered.md) |
@@ -247,13 +259,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 10. The order of the log | A restore brings back a revoked token | fixed | [10.5](10.5-a-restore-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
 | 10. The order of the log | Shores' audit logs differ, and etcd grows without bound | partly fixed | [10.1](10.1-a-late-revocation-is-lost.md) |
 | 10. The order of the log | The audit log drops old entries, and believes the caller's name | partly fixed | [10.7](10.7-the-audit-log-forgets-and-believes.md) |
-| 10. The order of the log | A rotation keeps only so many releases and stages | open |  |
+| 10. The order of the log | A rotation keeps only so many releases and stages | limit | [10.150](10.150-a-rotation-keeps-only-so-much.md) |
 | 10. The order of the log | A partial answer from etcd is taken for an absent key | fixed | [10.8](10.8-an-odd-reply-passes-for-an-empty-log.md) |
 | 10. The order of the log | A revocation misses a link that returns | fixed | [10.40](10.40-a-revocation-misses-a-link-that-returns.md) |
 | 10. The order of the log | During an upgrade, an old revocation ends a new token | fixed | [10.42](10.42-an-old-revocation-takes-a-new-token.md) |
 | 10. The order of the log | A fleet forgets which shores have joined | fixed | [10.41](10.41-a-fleet-forgets-who-has-joined.md) |
 | 10. The order of the log | A returning shore repeats an old revocation, which ends a newer token | fixed | [10.20](10.20-a-returning-shore-repeats-a-revocation.md) |
-| 10. The order of the log | A lone shore takes a revoked token before it has read its second place | partly fixed | [10.21](10.21-a-token-before-the-second-place.md) |
+| 10. The order of the log | A lone shore takes a revoked token before it has read its second place | fixed | [10.21](10.21-a-token-before-the-second-place.md) |
 | 11. Checked early, signed late | A promotion is signed after a confirmed pause | fixed | [11.1](11.1-an-order-is-signed-after-a-pause.md) |
 | 11. Checked early, signed late | A revoked token's waiting order is signed | fixed | [11.2](11.2-a-revoked-tokens-order-is-signed.md) |
 | 11. Checked early, signed late | A rollback is resent to the shore that hangs | fixed | [11.3](11.3-a-rollback-is-resent-to-the-shore-that-hangs.md) |
@@ -291,10 +303,17 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | An etcd that is forced from a killed member stops the shores | fixed | [16.27](16.27-an-etcd-that-is-forced-after-a-kill.md) |
 | 12. Stale state | A cut-off shore gives its audit log, boats, releases and tokens with no mark | fixed | [12.41](12.41-parts-of-the-status-have-no-mark.md) |
 | 12. Stale state | An old entry of catching up ends a refilled log's doubt | fixed | [12.50](12.50-an-old-catching-up-ends-a-doubt.md) |
-| 12. Stale state | After an earlier restore, a later one suspends no token | open | [12.51](12.51-a-second-restore-suspends-no-token.md) |
-| 12. Stale state | An old copy that is unpacked into the same folders brings back a revoked token | open | [12.52](12.52-a-copy-into-the-same-folders.md) |
-| 12. Stale state | Restoring a follower that last ran 0.2.0 pauses the rollout | open | [12.53](12.53-a-restored-old-follower-pauses-the-fleet.md) |
-| 12. Stale state | `doctor` says that a stopped, sandboxed shore's disks are not mounted | open | [12.54](12.54-doctor-calls-the-disks-unmounted.md) |
+| 12. Stale state | After an earlier restore, a later one suspends no token | fixed | [12.51](12.51-a-second-restore-suspends-no-token.md) |
+| 12. Stale state | An old copy that is unpacked into the same folders brings back a revoked token | fixed | [12.52](12.52-a-copy-into-the-same-folders.md) |
+| 12. Stale state | Restoring a follower that last ran 0.2.0 pauses the rollout | fixed | [12.53](12.53-a-restored-old-follower-pauses-the-fleet.md) |
+| 12. Stale state | `doctor` says that a stopped, sandboxed shore's disks are not mounted | fixed | [12.54](12.54-doctor-calls-the-disks-unmounted.md) |
+| 12. Stale state | A restored shore ends the holdback of a paused rollout | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | A copy in another folder is no restore, and a move to a new disk is one | fixed | [12.56](12.56-the-bookmark-misjudges-a-copy.md) |
+| 12. Stale state | A track's file from an old copy of the fleet's folder loses a label | fixed | [12.150](12.150-an-old-copys-track-file.md) |
+| 12. Stale state | A restored shore uses a hold's number again | partly fixed | [12.151](12.151-a-holds-number-is-used-twice.md) |
+| 12. Stale state | A restored shore uses a number again that a hold for one track had | fixed | [12.151](12.151-a-holds-number-is-used-twice.md) |
+| 12. Stale state | Three restored shores let a paused holdback end | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | A shore that was once restored pauses a rollout that is promoted | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
 | 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
 | 13. A troubled shore | A thief's shore makes the true one stop judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
@@ -326,8 +345,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A repeated publish fails once its base is withdrawn | fixed | [12.15](12.15-a-repeat-needs-its-base.md) |
 | 14. False all-clears | An export calls a rolled-back delta corrupt | fixed | [14.11](14.11-a-cleared-delta-is-called-corrupt.md) |
 | 14. False all-clears | `doctor` passes commands that cannot run | fixed | [14.44](14.44-doctor-passes-what-cannot-run.md) |
-| 14. False all-clears | A link far below its rate raises no alert | open |  |
-| 14. False all-clears | `doctor` can pass a fast radio that floods broadcasts | open |  |
+| 14. False all-clears | A link far below its rate raises no alert | open | [14.151](14.151-a-slow-link-raises-no-alert.md) |
+| 14. False all-clears | `doctor` can pass a fast radio that floods broadcasts | partly fixed | [14.150](14.150-doctor-passes-a-fast-radio.md) |
 | 14. False all-clears | `rollout --wait` exits 0 for a rollout that was replaced | fixed | [14.12](14.12-a-wait-takes-another-rollout-for-its-own.md) |
 | 14. False all-clears | Shores in radio range of each other never page for "no boat" | fixed | [14.13](14.13-rules-that-never-page.md) |
 | 14. False all-clears | A recall between two scrapes never pages | fixed | [14.13](14.13-rules-that-never-page.md) |
@@ -349,6 +368,12 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A replacement shore knows nothing of an old version that a boat still runs | fixed | [14.52](14.52-a-new-shore-lacks-an-old-version.md) |
 | 14. False all-clears | Two alert rules lag behind shore's own notifications | fixed | [14.62](14.62-two-rules-lag-behind-shore.md) |
 | 14. False all-clears | `status` says "No model runs" of a boat whose `stop` failed | fixed | [14.60](14.60-no-model-runs-though-stop-failed.md) |
+| 14. False all-clears | A replacement shore pages for every old rollback | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
+| 14. False all-clears | `doctor` says to stop a daemon that is only slow to start | fixed | [14.152](14.152-doctor-and-a-slow-start.md) |
+| 14. False all-clears | An old report of a newer version clears a boat | fixed | [14.153](14.153-an-old-report-of-a-newer-version.md) |
+| 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a canary | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
+| 14. False all-clears | A replacement shore pages for the rollbacks of forgotten releases | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
+| 14. False all-clears | The fixed program calls itself 0.2.0 | fixed | [14.154](14.154-the-program-calls-itself-0.2.0.md) |
 | 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | fixed | [15.1](15.1-a-cut-off-shore-hides-a-recall.md) |
 | 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | fixed | [15.2](15.2-an-old-pause-is-shown-as-live.md) |
 | 15. The dashboard | A cut-off shore offers orders that cannot work | fixed | [15.3](15.3-orders-that-cannot-work.md) |
@@ -374,7 +399,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 16. Backups and bundles | A read error in the second place stops the backup of a sound data folder | fixed | [16.14](16.14-a-bad-second-place-stops-a-backup.md) |
 | 16. Backups and bundles | `backup` warns of models that no boat needs | fixed | [16.15](16.15-a-backup-warns-of-models-that-no-boat-needs.md) |
 | 16. Backups and bundles | An export that is imported on a relay loses a track's old deltas | open | [16.16](16.16-a-relay-drops-an-exports-old-deltas.md) |
-| 16. Backups and bundles | An order that exits with 6 gives none of its warnings | partly fixed | [16.24](16.24-exit-6-drops-an-orders-warnings.md) |
+| 16. Backups and bundles | An order that exits with 6 gives none of its warnings | fixed | [16.24](16.24-exit-6-drops-an-orders-warnings.md) |
 | 16. Backups and bundles | A full second place denies a rollback that it has saved | fixed | [16.25](16.25-a-full-second-place-denies-what-it-saved.md) |
 | 16. Backups and bundles | One track's old spare deltas shut out another track's release | fixed | [16.26](16.26-old-spares-shut-out-another-track.md) |
 | 16. Backups and bundles | An island refuses the deltas of an export that has one which it has forgotten | fixed | [16.40](16.40-an-island-refuses-a-forgotten-delta.md) |
@@ -384,7 +409,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | A track's key outlives the rotation of a stolen fleet folder | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
 | 17. Security | `--withdraw unstaged` spares other tracks | fixed | [21.6](21.6-a-tracks-key-outlives-a-stolen-folder.md) |
 | 17. Security | A thief's stages can hide a missing rollback from a digest | fixed | [17.51](17.51-stages-hide-a-rollback-from-a-digest.md) |
-| 17. Security | Another user can take the radio's port, and a flood blocks the API | open |  |
+| 17. Security | Another user can take the radio's port, and a flood blocks the API | open | [17.150](17.150-the-radios-port-and-floods.md) |
 | 17. Security | A boat's text reaches notifications with its markup | fixed | [17.41](17.41-a-boats-markup-reaches-notifications.md) |
 | 17. Security | Any user of shore's computer can read the dashboard | fixed | [17.42](17.42-any-local-user-reads-the-dashboard.md) |
 | 17. Security | Endless pings starve a holder's neighbours under a cap | partly fixed | [17.52](17.52-endless-pings-under-a-cap.md) |
@@ -401,6 +426,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | Root's `backup` copies any file through a link that is named like a rollout key | fixed | [17.40](17.40-a-backup-follows-a-link-to-any-file.md) |
 | 17. Security | In a fleet with a second track, a revocation never spreads | fixed | [17.50](17.50-a-revocation-never-spreads-beside-a-track.md) |
 | 17. Security | A false shore slows a rollout, and leaves shore's view of some boats old | open | [362](../362-the-old-demands.md) |
+| 17. Security | `publish` signs a private key that is written as source code, or in base64 | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
+| 17. Security | `publish` signs a key in wrapped base64 inside JSON, or in base64 of an archive | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
 | 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
 | 18. `fit` and `publish` | `fit` measures its error against the base | fixed | [18.3](18.3-the-error-is-measured-against-the-base.md) |
@@ -417,6 +444,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 18. `fit` and `publish` | A sound model with a few infinite bounds is refused | fixed | [18.14](18.14-open-bounds-are-taken-for-divergence.md) |
 | 18. `fit` and `publish` | `publish` signs a truncated `torch.export` file | fixed | [18.20](18.20-a-truncated-export-is-signed.md) |
 | 18. `fit` and `publish` | `publish` signs NaN weights in tensors that have an attribute | fixed | [18.21](18.21-nan-in-wrapped-tensors-is-signed.md) |
+| 18. `fit` and `publish` | Rolled-back weights are signed again with no question, if a later version inherited them | fixed | [18.140](18.140-rolled-back-weights-return-by-inheritance.md) |
+| 18. `fit` and `publish` | The forecast ignores a cap or a rate that was set since the last delivery | fixed | [18.141](18.141-the-forecast-ignores-a-new-cap.md) |
+| 18. `fit` and `publish` | After a fitted release, `publish` advises a far larger delta | fixed | [18.142](18.142-an-old-base-is-advised-after-a-fitted-release.md) |
+| 18. `fit` and `publish` | A checkpoint with none of its shards is signed, if `training_args.bin` lies beside it | fixed | [18.143](18.143-a-checkpoint-with-no-shards.md) |
+| 18. `fit` and `publish` | `fit` pairs a narrow tensor with its own transpose, and changes its frozen weights | fixed | [18.144](18.144-a-narrow-tensor-is-paired-with-its-transpose.md) |
+| 18. `fit` and `publish` | `fit` rounds whole numbers above two billion | fixed | [18.145](18.145-fit-rounds-huge-whole-numbers.md) |
+| 18. `fit` and `publish` | A second model that was fitted to the same base passes for the first | fixed | [18.142](18.142-an-old-base-is-advised-after-a-fitted-release.md) |
 | 19. The backhaul | A rollback never reaches a gateway whose link fades | fixed | [19.1](19.1-a-rollback-never-reaches-a-fading-gateway.md) |
 | 19. The backhaul | A rollback waits behind forgotten manifests | fixed | [19.2](19.2-a-rollback-waits-behind-manifests.md) |
 | 19. The backhaul | An island behind a gateway never catches up | fixed | [19.3](19.3-an-island-never-catches-up.md) |
@@ -427,8 +461,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 19. The backhaul | A shore that hears only a gateway signs no stage | fixed | [19.8](19.8-a-shore-with-only-a-gateway-signs-no-stage.md) |
 | 19. The backhaul | `publish` refuses a large delta on links | fixed | [19.9](19.9-publish-refuses-a-large-delta.md) |
 | 19. The backhaul | A restored shore that hears only a gateway does not get later releases | fixed | [19.13](19.13-shore-fetches-nothing-from-a-gateway.md) |
-| 19. The backhaul | A rollback that only a gateway took is called unheard | open | [16.28](16.28-a-rollback-that-a-gateway-took-is-called-unheard.md) |
-| 19. The backhaul | A restored shore that hears only a gateway gets no whole model | open | [19.20](19.20-a-gateway-gives-shore-no-whole-model.md) |
+| 19. The backhaul | A rollback that only a gateway took is called unheard | fixed | [16.28](16.28-a-rollback-that-a-gateway-took-is-called-unheard.md) |
+| 19. The backhaul | A restored shore that hears only a gateway gets no whole model | fixed | [19.20](19.20-a-gateway-gives-shore-no-whole-model.md) |
 | 20. Stalls and the cap | Some random fleets settle late | open | [20.1](20.1-late-fleets-traced.md) |
 | 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | partly fixed | [20.50](20.50-a-pull-waits-for-ever-beside-a-slow-schedule.md) |
 | 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | partly fixed | [20.51](20.51-a-crowd-delays-a-rollback-on-the-slowest-radio.md) |
@@ -440,8 +474,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | partly fixed | [20.55](20.55-recalls-and-reports-on-the-slowest-radio.md) |
 | 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | partly fixed | [20.30](20.30-race-called-a-miss-met.md) |
 | 20. Stalls and the cap | A daemon was once killed by an unknown sender | partly fixed | [20.31](20.31-the-supervisor-killed-by-number.md) |
-| 20. Stalls and the cap | Three failures under load have no explanation | open |  |
-| 20. Stalls and the cap | The outside check fails some random runs, and no real radio has been tried | open |  |
+| 20. Stalls and the cap | Three failures under load have no explanation | open | [checks](../checks.md) |
+| 20. Stalls and the cap | The outside check fails some random runs, and no real radio has been tried | open | [checks](../checks.md) |
 | 20. Stalls and the cap | A small release falls behind a large one | partly fixed | [20.20](20.20-a-small-release-falls-behind-a-large-one.md) |
 | 20. Stalls and the cap | Caps that differ cripple a delivery | partly fixed | [20.32](20.32-caps-that-differ.md) |
 | 20. Stalls and the cap | A lost list holds up a stage | fixed | [20.40](20.40-a-lost-list-holds-up-a-stage.md) |
@@ -451,7 +485,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 21. Rotations | A confirmed rollback at a cut-off shore lapses, though the audit log has it | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
-| 21. Rotations | Two fleets that were made with one HSM key take each other's records | open |  |
+| 21. Rotations | Two fleets that were made with one HSM key take each other's records | open | [21.150](21.150-two-fleets-with-one-root-key.md) |
 | 21. Rotations | The runbook's steps make a thief's version number permanent, so the fleet can never publish again | fixed | [21.2](21.2-a-rotation-keeps-a-thiefs-number.md) |
 | 21. Rotations | After the steps for a stolen `fleet/`, the stolen copy still gets every new model | fixed | [21.7](21.7-the-authorities-outlive-a-theft.md) |
 | 21. Rotations | A gateway whose clock is at 1970 hears no rollback | fixed | [19.11](19.11-a-gateway-at-1970-hears-no-rollback.md) |
@@ -470,14 +504,19 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | A rotation silently undoes rules that were staged after its export | fixed | [21.35](21.35-a-rotation-drops-a-watched-metric.md) |
 | 21. Rotations | A spoilt copy of the new rollout key is noticed only after the rotation | fixed | [21.36](21.36-a-spoilt-new-rollout-key-blocks-rollbacks.md) |
 | 21. Rotations | A discarded draft hides rolled-back bytes with its number | fixed | [21.37](21.37-a-draft-hides-rolled-back-bytes.md) |
-| 21. Rotations | `rotate root release` replaces a track's outside key whose file was moved | open | [21.38](21.38-a-tracks-outside-key-becomes-a-file.md) |
+| 21. Rotations | `rotate root release` replaces a track's outside key whose file was moved | partly fixed | [21.38](21.38-a-tracks-outside-key-becomes-a-file.md) |
 | 21. Rotations | A skipped number makes `rotate` refuse a complete export | fixed | [21.40](21.40-a-skipped-number-blocks-a-rotation.md) |
 | 21. Rotations | A crew's rollback of a withdrawn version is forgotten if it comes home in an export | fixed | [21.50](21.50-a-rollback-in-an-export-is-forgotten.md) |
 | 21. Rotations | A gateway on 0.2.0 lets a revoked shore prove itself to the others | open | [21.51](21.51-a-revoked-shore-borrows-a-list.md) |
-| 21. Rotations | A number that was withdrawn after the export makes a later `rotate` refuse | open | [21.52](21.52-a-skipped-number-still-blocks-a-rotation.md) |
+| 21. Rotations | A number that was withdrawn after the export makes a later `rotate` refuse | partly fixed | [21.52](21.52-a-skipped-number-still-blocks-a-rotation.md) |
 | 21. Rotations | A restored shore's old order ends a confirmed hold | fixed | [21.60](21.60-a-backups-order-ends-a-hold.md) |
+| 21. Rotations | After a rotation, a cut-off shore's old order ends a confirmed hold | partly fixed | [21.151](21.151-a-cut-off-shores-old-order.md) |
 | 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | fixed | [22.1](22.1-a-slow-upload-is-cleared-away.md) |
 | 22. The API under strain | One token's pollers shut out another token's rollback from the same address | fixed | [22.2](22.2-pollers-shut-out-a-rollback.md) |
+| 22. The API under strain | A rollback that the caller has signed waits behind uploads, and is refused | fixed | [22.140](22.140-a-signed-rollback-waits-behind-uploads.md) |
+| 22. The API under strain | A rollback that the caller has signed is not sent on to the next shore | fixed | [22.141](22.141-a-signed-rollback-tries-one-shore.md) |
+| 22. The API under strain | `hold` and `logs` outstay their `--timeout` if shore hangs | fixed | [22.142](22.142-hold-and-logs-outstay-their-timeout.md) |
+| 22. The API under strain | The end of a slow upload uses up the wait for its reply | fixed | [22.143](22.143-a-slow-upload-uses-up-the-wait-for-its-reply.md) |
 | 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |
 | 23. Limits | A boat loads a rolled-back fallback while the only station that knows is in a long fade | limit |  |
 | 23. Limits | A detector that obeys no command keeps its model | limit |  |
@@ -501,3 +540,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 23. Limits | A relay can read or drop a boat's log | limit |  |
 | 23. Limits | Nothing expires, and no role has a threshold of keys | limit |  |
 | 23. Limits | Nothing ties two tracks' versions together | limit |  |
+| 23. Limits | The commands of 0.2.0 cannot read a shore that has a new kind of alert | limit | [23.150](23.150-old-commands-at-a-new-shore.md) |

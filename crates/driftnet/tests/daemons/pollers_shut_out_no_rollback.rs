@@ -78,12 +78,18 @@ fn a_signed_rollback_goes_to_the_next_address_if_its_answer_is_lost() {
     harbour.at_shore("rollback 3 --key fleet/rollout.key --out rollback3");
     let job = harbour.holder("ci", "release");
     for (version, line) in [(2, "rollback 2 --key fleet/rollout.key"), (3, "import rollback3")] {
-        let folder = harbour.path("shore");
-        let is_taken = move || {
+        let (folder, was_taken) = (harbour.path("shore"), Arc::new(AtomicBool::new(false)));
+        let look = move || {
             let status = Command::new(DRIFTNET).args(["status", "--json"]).current_dir(&folder).output();
             let status: Value = serde_json::from_slice(&status.unwrap().stdout).unwrap_or_default();
             let mut releases = status["releases"].as_array().into_iter().flatten();
             releases.any(|it| it["version"] == version && it["rolled_back"] == true)
+        };
+        let is_taken = move || {
+            if !was_taken.load(Relaxed) {
+                was_taken.fetch_or(look(), Relaxed);
+            }
+            was_taken.load(Relaxed)
         };
         let first = lossy_relay(harbour.api_address("shore"), is_taken.clone());
         // A client takes whichever address greets it first, so the other one hangs up until then.

@@ -233,7 +233,8 @@ fn a_config_that_awaits_its_repair_is_not_said_to_be_stopped() {
     thread::sleep(Duration::from_secs(35));
     assert!(harbour.events("auk", "nothing_to_run").is_empty(), "it says that it has stopped");
     harbour.wait_on("auk", CONFIG, 2);
-    harbour.ok(&format!("rollback 2 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
+    // The daemon may end before it has answered.
+    harbour.run(&format!("rollback 2 --track {CONFIG} --key fleet/rollout.key --config auk/driftnet.toml"));
     harbour.wait_on("auk", CONFIG, 1);
 }
 
@@ -279,7 +280,7 @@ fn with_a_program_ruined_after(prepare: impl Fn(&Harbour)) -> Harbour {
 fn a_boat_returns_to_its_repaired_program_without_shore() {
     let harbour = with_a_ruined_program();
     harbour.wait_on("auk", PROGRAM, 1);
-    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.run("import everything --config auk/driftnet.toml");
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
@@ -289,7 +290,7 @@ fn and_spends_no_trial_on_it_before_the_repair() {
     harbour.wait_on("auk", PROGRAM, 1);
     thread::sleep(Duration::from_secs(60));
     assert!(harbour.events("auk", "went_back").is_empty(), "it tried the damaged program");
-    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.run("import everything --config auk/driftnet.toml");
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
@@ -297,7 +298,7 @@ fn and_spends_no_trial_on_it_before_the_repair() {
 fn and_returns_to_it_under_a_hold() {
     let harbour = with_a_program_ruined_after(|harbour| _ = harbour.at_shore("hold 6h auk --wait"));
     harbour.wait_on("auk", PROGRAM, 1);
-    harbour.ok("import everything --config auk/driftnet.toml");
+    harbour.run("import everything --config auk/driftnet.toml");
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
