@@ -276,11 +276,17 @@ fn with_a_program_ruined_after(prepare: impl Fn(&Harbour)) -> Harbour {
     harbour
 }
 
+/// The daemon may be restarting, or may end before it has answered.
+fn repair(harbour: &Harbour) {
+    let import = || harbour.run("import everything --config auk/driftnet.toml").status.success();
+    harbour.wait_until("the boat has taken the export", import);
+}
+
 #[test]
 fn a_boat_returns_to_its_repaired_program_without_shore() {
     let harbour = with_a_ruined_program();
     harbour.wait_on("auk", PROGRAM, 1);
-    harbour.run("import everything --config auk/driftnet.toml");
+    repair(&harbour);
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
@@ -290,7 +296,7 @@ fn and_spends_no_trial_on_it_before_the_repair() {
     harbour.wait_on("auk", PROGRAM, 1);
     thread::sleep(Duration::from_secs(60));
     assert!(harbour.events("auk", "went_back").is_empty(), "it tried the damaged program");
-    harbour.run("import everything --config auk/driftnet.toml");
+    repair(&harbour);
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
@@ -298,7 +304,7 @@ fn and_spends_no_trial_on_it_before_the_repair() {
 fn and_returns_to_it_under_a_hold() {
     let harbour = with_a_program_ruined_after(|harbour| _ = harbour.at_shore("hold 6h auk --wait"));
     harbour.wait_on("auk", PROGRAM, 1);
-    harbour.run("import everything --config auk/driftnet.toml");
+    repair(&harbour);
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
