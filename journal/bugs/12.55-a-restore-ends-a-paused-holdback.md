@@ -22,3 +22,9 @@ been archived, `promote` paused that rollout. The state has neither fault.
 `even_if_its_stage_has_no_entry_after_the_restore` and `but_not_that_of_a_later_rollout_whose_beginning_is_archived`.
 
 **Cost.** Such a holdback needs a `resume` even if nobody had paused it.
+
+**A third check** found that a holdback which had been resumed was paused again once a newer rollout replaced its own, since a resume was remembered only if no rollout was under way.
+Every resume since the restore now counts: `nor_that_of_one_which_was_resumed_and_then_replaced`.
+It also found that a narrower rollout, which the backup had as complete, passed for the end of the later one. Only an ending at 100% now does:
+`a_narrower_rollout_that_the_backup_has_as_complete_saves_no_holdback_from_that`.
+And a version was paused in the log once 64 newer releases had pushed out what shore knew of it: `nor_that_of_one_which_newer_releases_have_crowded_out`.

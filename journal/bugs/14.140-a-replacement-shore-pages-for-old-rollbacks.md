@@ -22,3 +22,6 @@ three boats in four ran, beside one canary of the next, and nobody was told. The
 
 The same check found that a rollback still paged once the boats had forgotten its release, since the two then never come together. One that comes with no release, while a restored or
 replaced shore is catching up, now counts as old too: `nor_for_one_whose_release_the_boats_have_forgotten`.
+
+A third check found the same silence if the newer version was for every boat with a label, or had been rolled back. Neither counts now (`or_is_for_every_boat_with_a_label`,
+`or_was_itself_rolled_back`). Shore's view has the labels of only the newest staged version, so an older one with labels still counts. That case has no test.

@@ -10,7 +10,7 @@
 
 **Programs.** The daemon cannot stay on a damaged program, since the kernel reads its pages as they are needed. It falls back, but now remembers that the slot had passed its trial. Once any station or an import has repaired the program, the boat [returns to it](4.109-past-the-last-good-config.md) with no word from shore.
 
-**Two faults of that return.** An independent check of the fixes found both. Damage is not remembered over a restart, and the first scrub comes after 60 s. So a lone boat "returned" to the unrepaired program every 21 s, used up its attempts, and then blamed the release for good. Each start now reads any newer program or config that the boat may return to, and the return waits for that read. And a hold barred the return even to the version that it keeps, which it now allows.
+**Two faults of that return.** An independent check of the fixes found both. Damage is not remembered over a restart, and the first scrub comes after 60 s. So a lone boat "returned" to the unrepaired program every 21 s, used up its attempts, and then blamed the release for good. Each start now reads any newer program or config that the boat may return to, and the return waits for that read. And a hold barred the return even to the version that it keeps, which it now allows. A further check found that it still did so once a newer program was staged (`even_if_a_newer_program_is_staged`).
 
 **Tests.** `a_config_stays_in_force_while_its_file_is_repaired`, `a_boat_returns_to_its_repaired_program_without_shore`, `and_spends_no_trial_on_it_before_the_repair` and `and_returns_to_it_under_a_hold`.
 

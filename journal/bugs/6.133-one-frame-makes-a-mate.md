@@ -14,3 +14,6 @@ mate is still there.
 replaying them can still make a mate.
 
 **Test.** `a_boat_misses_only_a_mate_that_it_has_heard_for_a_while`, in `protocol`. It fails without the fix.
+
+**Cost, found by the full suite.** A canary that dies within ten seconds of meeting its neighbours is not missed by them, and so is only awaited. The test
+`a_staged_boat_that_falls_silent_is_called_silent` failed that way, and now lets its fleet run for 25 s first.

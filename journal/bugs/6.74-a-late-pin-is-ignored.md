@@ -22,3 +22,9 @@ Both tests failed first: `a_stage_for_everyone_by_hand_awaits_its_pinned_boat` a
 
 **An independent check of the fix** gave `stage 2 --percent 100 --pin` twice, as a pipeline does after a lost answer. The second stage left the pin out, since an earlier one had it,
 and the rollout completed without the boat. A stage by hand now repeats the pins of an earlier stage for everyone. The first of those two tests has that case.
+
+**The first fix also broke `rollout --stages 100 --pin` in a fleet with a holdback,** which a later check of the fixes found. The pins were a fourth draw, boats take only three, and the
+rollout was stuck. They now take the place of the turn to half the fleet: `a_rollout_straight_to_everyone_has_room_for_a_pin_beside_its_holdback`.
+
+**What is left.** Widening a stage by hand to 100% does without a pin that the narrower stage was still waiting for, as `promote` does, even if the order names the boat again. The draw
+gets a version's remembered pins and the newly named ones as one list, and we did not attempt to part them. `even_if_a_narrower_stage_had_that_pin` is expected to fail.

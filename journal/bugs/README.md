@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 533, 395 are fixed, 73 are partly fixed, 28 are open, and 37 are limits that no station can avoid, or that break no promise.
+Of the 544, 403 are fixed, 74 are partly fixed, 29 are open, and 38 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -132,6 +132,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | An `activate` that reboots the boat in order is never put off | fixed | [4.121](4.121-clean-stops-count-against-an-activate.md) |
 | 4. Upgrades | A held boat does not return to its repaired program without shore | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
 | 4. Upgrades | A lone boat uses up its trials on a damaged program | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
+| 4. Upgrades | A held boat does not return to its repaired program once a newer one is staged | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
 | 5. Healthy by default | Boats that boot into a release are always healthy | fixed | [5.1](5.1-a-boat-boots-into-a-release.md) |
 | 5. Healthy by default | Light haze passes canaries that have collapsed | fixed | [5.2](5.2-a-haze-excuses-a-collapse.md) |
 | 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed | [5.3](5.3-the-last-stage-passes-sick.md) |
@@ -197,6 +198,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | `--metric NAME:off` is confirmed for a metric that nothing watches | fixed | [6.131](6.131-an-unwatched-metric-is-switched-off.md) |
 | 6. Evidence and its release | A repeated stage for everyone drops its pin | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
 | 6. Evidence and its release | A thief's labels outlast the rotation that voids its stage | limit | [6.73](6.73-the-log-lacks-a-voided-stages-labels.md) |
+| 6. Evidence and its release | A last stage with a new pin and a holdback can never be signed | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
+| 6. Evidence and its release | Widening a stage to 100% by hand drops a pin that it names | open | [6.74](6.74-a-late-pin-is-ignored.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | partly fixed | [7.1](7.1-a-late-fall-only-alerts.md), [306](../306-falls-beside-steady-neighbours.md) |
 | 7. Thin evidence | A sickness of a few boats only alerts | partly fixed | [7.2](7.2-a-sick-island-only-alerts.md) |
 | 7. Thin evidence | Small fleets miss many sick releases | partly fixed | [7.11](7.11-small-fleets-have-no-holdback.md), [308](../308-small-fleets-and-what-stays-open.md) |
@@ -314,6 +317,12 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | A restored shore uses a number again that a hold for one track had | fixed | [12.151](12.151-a-holds-number-is-used-twice.md) |
 | 12. Stale state | Three restored shores let a paused holdback end | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
 | 12. Stale state | A shore that was once restored pauses a rollout that is promoted | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | A restore that shore enters late waits ten minutes for reports | fixed | [12.152](12.152-a-late-restore-waits-for-heartbeats.md) |
+| 12. Stale state | A restore that shore enters late lets a paused holdback end | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | A restored shore pauses a resumed holdback again | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | A shore that is moved after a crash counts as restored | limit | [12.56](12.56-the-bookmark-misjudges-a-copy.md) |
+| 12. Stale state | A narrower rollout in the backup lets a paused holdback end | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | A shore that was once restored pauses a long completed version | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
 | 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
 | 13. A troubled shore | A thief's shore makes the true one stop judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
@@ -374,6 +383,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a canary | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 14. False all-clears | A replacement shore pages for the rollbacks of forgotten releases | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 14. False all-clears | The fixed program calls itself 0.2.0 | fixed | [14.154](14.154-the-program-calls-itself-0.2.0.md) |
+| 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a label, or was rolled back | partly fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | fixed | [15.1](15.1-a-cut-off-shore-hides-a-recall.md) |
 | 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | fixed | [15.2](15.2-an-old-pause-is-shown-as-live.md) |
 | 15. The dashboard | A cut-off shore offers orders that cannot work | fixed | [15.3](15.3-orders-that-cannot-work.md) |
@@ -428,6 +438,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | A false shore slows a rollout, and leaves shore's view of some boats old | open | [362](../362-the-old-demands.md) |
 | 17. Security | `publish` signs a private key that is written as source code, or in base64 | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 17. Security | `publish` signs a key in wrapped base64 inside JSON, or in base64 of an archive | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
+| 17. Security | `publish` signs a key whose base64 is written as strings of source code | fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
 | 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
 | 18. `fit` and `publish` | `fit` measures its error against the base | fixed | [18.3](18.3-the-error-is-measured-against-the-base.md) |

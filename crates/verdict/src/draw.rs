@@ -10,6 +10,7 @@ use crate::{
         FEWEST_HELD, HELD_ONE_IN, LARGEST_GROUP, LARGEST_HELD_GROUP, MOST_HELD, MOST_HELD_ONE_IN,
         MOST_TOSSES, PANEL, SMALL_FLEET, SMALLEST_GROUP, WITNESSES,
     },
+    plan::MOST_DRAWS,
 };
 
 pub struct Order<'a> {
@@ -92,14 +93,17 @@ pub fn draw(
     // Once a stage for everyone has been signed, another can only end its holdback.
     let is_for_everyone = stages.iter().any(|stage| stage.boats.is_none());
     if is_for_everyone || order.size >= order.fleet {
-        let mut lots = match order.style {
-            Style::Rollout { hold_back } if !is_for_everyone => urn.last_stage(order.fleet, hold_back),
-            _ => Lots::default(),
-        };
         // A pin that an earlier stage has was awaited there, unless the operator did without it, or is repeating that stage.
         let passed = || stages.iter().filter(|it| it.boats.is_some() || order.style != Style::ByHand);
         let is_new = |boat: &BoatId| passed().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
-        lots.draws.extend(urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new))));
+        let pins = urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new)));
+        let mut lots = match order.style {
+            Style::Rollout { hold_back } if !is_for_everyone => {
+                urn.last_stage(order.fleet, hold_back, MOST_DRAWS - usize::from(pins.is_some()))
+            }
+            _ => Lots::default(),
+        };
+        lots.draws.extend(pins);
         return Ok(Cohort { boats: None, lots });
     }
     let count = order.size.saturating_sub(urn.staged());
@@ -127,7 +131,8 @@ impl Urn<'_> {
     }
 
     /// Draws the holdback, and then turns that bring the release to a quarter of the fleet, to half, and to the rest.
-    fn last_stage(&mut self, fleet: usize, hold_back: usize) -> Lots {
+    /// The turn to half is left out if there would be more than `most_draws`.
+    fn last_stage(&mut self, fleet: usize, hold_back: usize, most_draws: usize) -> Lots {
         let mut staged = self.staged();
         let spare = self.pool(|_| true).len().saturating_sub(1);
         let (held, draw) = self.draw(hold_back.min(spare), None, LARGEST_HELD_GROUP);
@@ -135,7 +140,7 @@ impl Urn<'_> {
         let mut turns = Vec::new();
         for size in [fleet.div_ceil(4), fleet.div_ceil(2)] {
             // A turn that adds less than an eighth of the fleet is not worth its wait.
-            if size > staged + fleet / 8 {
+            if size > staged + fleet / 8 && draws.len() < most_draws {
                 let (boats, draw) = self.draw(size - staged, None, LARGEST_GROUP);
                 staged = size;
                 draws.extend(draw);

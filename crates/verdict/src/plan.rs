@@ -10,8 +10,8 @@ use crate::constants::{LARGEST_GROUP, LONGEST_SLOT_S, MOST_TOSSES, SETTLE_S, SLO
 /// Each metric adds about 30 bytes to every report.
 pub const MOST_METRICS: usize = 4;
 const LONGEST_NAME: usize = 32;
-/// The last stage has the most draws: a holdback and two turns.
-const MOST_DRAWS: usize = 3;
+/// The last stage has the most draws: a holdback and two turns. Its pins take the place of one turn.
+pub(crate) const MOST_DRAWS: usize = 3;
 
 /// Seconds on shore's clock. Boats learn it from shore's signed lists, and use it only to line up their measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -33,9 +33,10 @@ fn next_passage(rest: &mut &[u8]) -> Option<Vec<u8>> {
         passage.extend(line);
         let near = &rest[..rest.len().min(WIDEST_GAP + SHORTEST_LINE)];
         let Some(gap) = next_line(near).filter(|_| !rest.starts_with(b"=")) else {
-            let is_first_digit = |&at: &usize| is_digit(near[at]) && !is_escape(&near[..=at]);
-            let last = &near[(0..near.len()).find(is_first_digit).unwrap_or(near.len())..];
-            passage.extend(&last[..digits_in_front(last)]);
+            // Code between the lines has digits too, but fewer in a row.
+            let starts = (0..near.len()).rev().filter(|&at| !is_escape(&near[..=at]));
+            let runs = starts.map(|at| &near[at..at + digits_in_front(&near[at..])]);
+            passage.extend(runs.max_by_key(|run| run.len()).unwrap_or_default());
             return Some(passage);
         };
         *rest = &rest[gap..];

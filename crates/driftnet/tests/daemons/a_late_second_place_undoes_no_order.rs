@@ -11,6 +11,7 @@ use serde_json::Value;
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::Harbour,
+    shore_knows_its_own_disks::{last_noted, last_serial},
 };
 
 const LOG: &str = "shore/data/records";
@@ -59,7 +60,23 @@ fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
     order_in_second_place_only(&mut harbour, &disk, "rollout 2 pause");
+    assert_it_pauses_until_resumed(harbour, &disk);
+}
 
+/// Shore then counts as restored, long after the boat has reported.
+#[test]
+fn nor_if_its_bookmark_names_the_pause() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore_only_in("second place", "rollout 2 pause");
+    harbour.wait_until("it has noted its log", || last_noted(&harbour) == last_serial(&harbour));
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+    assert_it_pauses_until_resumed(harbour, &disk);
+}
+
+fn assert_it_pauses_until_resumed(mut harbour: Harbour, disk: &FaultyDisk) {
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
     harbour.start("ada");

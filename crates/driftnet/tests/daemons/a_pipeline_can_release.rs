@@ -427,18 +427,36 @@ fn replace_shore(harbour: &mut Harbour) {
     harbour.start("shore");
 }
 
-#[test]
-fn a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary() {
+/// The orders stage version 3, which auk does not end on. A crew then rolls back version 2, which auk runs.
+fn assert_a_replacement_shore_pages_after(orders: &[&str]) {
     let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.ok("label brant --add gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
     harbour.release(2);
     harbour.publish(3);
-    harbour.at_shore("stage 3 --percent 50 --pin brant");
-    harbour.wait_running("auk", 2);
+    harbour.at_shore(orders[0]);
     harbour.wait_running("brant", 3);
+    orders[1..].iter().for_each(|order| _ = harbour.at_shore(order));
+    harbour.wait_running("auk", 2);
     harbour.stop("shore", Signal::KILL);
     harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
     replace_shore(&mut harbour);
     harbour.wait_until("someone is told", || harbour.read("shore/woken").contains("recalled Version 2"));
+}
+
+#[test]
+fn a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary() {
+    assert_a_replacement_shore_pages_after(&["stage 3 --percent 50 --pin brant"]);
+}
+
+#[test]
+fn or_is_for_every_boat_with_a_label() {
+    assert_a_replacement_shore_pages_after(&["stage 3 --percent 100 --only gpu"]);
+}
+
+#[test]
+fn or_was_itself_rolled_back() {
+    assert_a_replacement_shore_pages_after(&["stage 3 --percent 100", "rollback 3"]);
 }
 
 #[test]

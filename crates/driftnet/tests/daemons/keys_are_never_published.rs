@@ -167,8 +167,15 @@ fn nor_as_strings_of_source_code_or_in_base64() {
         pem("OPENSSH PRIVATE KEY", &ssh.concat()),
     ];
     let own = [76, 9999].map(|width| base64(harbour.read("fleet/release.key").as_bytes(), width));
+    let in_code = ["\" +\n\"", "\")\nkey.append(b\"", "&#10;"].map(|between| own[0].replace('\n', between));
     let in_json = [serde_json::json!({ "key": own[0] }), serde_json::json!(Vec::from_iter(own[0].lines()))];
-    for text in keys.iter().flat_map(|key| forms(key)).chain(in_json.map(|it| it.to_string())).chain(own) {
+    for text in keys
+        .iter()
+        .flat_map(|key| forms(key))
+        .chain(in_json.map(|it| it.to_string()))
+        .chain(in_code)
+        .chain(own)
+    {
         println!("{text}");
         fs::write(harbour.path("model2/settings"), text).unwrap();
         harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);

@@ -79,8 +79,13 @@ fn a_gateway_counts_as_having_a_rollback_once_it_has_said_so() {
     let warnings = harbour.warnings("rollback 2 --config shore/driftnet.toml");
     assert!(warnings.contains("no other station") && !in_step(&harbour), "{warnings}");
     harbour.signal("auk", Signal::CONT);
-    harbour.wait_until("the gateway's word ends the warning", || {
-        !harbour.warnings("rollback 2 --config shore/driftnet.toml").contains("no other station")
+    let mut versions = 3..;
+    harbour.wait_until("a rollback that the gateway takes in time draws no warning", || {
+        let version = versions.next().unwrap();
+        harbour.publish(version);
+        !harbour
+            .warnings(&format!("rollback {version} --config shore/driftnet.toml"))
+            .contains("no other station")
     });
     harbour.wait_for("auk", "heard_rollback", 2);
 }

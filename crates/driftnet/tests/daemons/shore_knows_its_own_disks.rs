@@ -135,12 +135,12 @@ fn a_copy_that_is_unpacked_into_the_old_folders_is_a_restore_too() {
     }
 }
 
-fn last_noted(harbour: &Harbour) -> Option<u64> {
+pub fn last_noted(harbour: &Harbour) -> Option<u64> {
     let note: Value = serde_json::from_slice(&fs::read(harbour.path("shore/bookmark.json")).ok()?).ok()?;
     note["bookmark"]["last"]["serial"].as_u64()
 }
 
-fn last_serial(harbour: &Harbour) -> Option<u64> {
+pub fn last_serial(harbour: &Harbour) -> Option<u64> {
     harbour.status("shore")["fleet"]["audit"].as_array()?.last()?["serial"].as_u64()
 }
 

@@ -304,10 +304,14 @@ fn a_new_shore_lists_a_boat_that_lost_its_label_and_clears_one_that_never_had_it
     harbour.wait_for("auk", "activated", 2);
     replace_shore(&mut harbour, "new-shore --fleet fleet");
     harbour.at_shore("rollback 2 --track sonar");
-    harbour.wait_until("only brant is listed", || {
+    let only_brant_is_listed = || {
         let status = harbour.at_shore("status --track sonar");
         status.lines().any(|line| line.contains("1 boat has not reverted") && line.contains("brant"))
-    });
+    };
+    // Coot only relays the track. It speaks in its turn after shore's next list, which alone can take two minutes.
+    let began = std::time::Instant::now();
+    harbour.wait_until("a list is due", || only_brant_is_listed() || began.elapsed().as_secs() > 110);
+    harbour.wait_until("only brant is listed", only_brant_is_listed);
 }
 
 #[test]

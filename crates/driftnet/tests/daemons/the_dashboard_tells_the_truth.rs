@@ -168,6 +168,8 @@ fn a_staged_boat_that_falls_silent_is_called_silent() {
         );
     }
     harbour.start_all();
+    // A boat misses only a neighbour that it has heard for ten seconds.
+    thread::sleep(Duration::from_secs(25));
     harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 30,100 --soak 30s --gate --pin coot");
     let Some(page) = Browser::open(&harbour) else { return };

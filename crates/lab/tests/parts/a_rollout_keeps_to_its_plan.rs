@@ -291,6 +291,15 @@ fn the_last_stage_awaits_a_boat_that_was_pinned_just_before_it() {
 }
 
 #[test]
+fn a_rollout_straight_to_everyone_has_room_for_a_pin_beside_its_holdback() {
+    let picks = Picks { pin: names(&[1]), ..Picks::default() };
+    let hold_back = Some(driftnet_shore::HoldBack { percent: None, for_s: 86_400 });
+    let mut sea = Sea::calm().begin(Plan { picks, hold_back, ..plan(&[100.0]) });
+    check!(sea, sea.sail_until(30 * MINUTE, well, Sea::is_complete).is_some());
+    assert!(!sea.shore.view().trial.unwrap().held_back.is_empty());
+}
+
+#[test]
 fn a_pin_is_refused_if_no_stage_is_left_to_await_it_unless_the_order_is_a_repeat() {
     assert!(pinning_late(&[25.0]).is_none(), "the pin was confirmed");
     let pinning = |boat| Plan { picks: Picks { pin: names(&[boat]), ..Picks::default() }, ..plan(&[25.0]) };
@@ -316,6 +325,17 @@ fn a_stage_for_everyone_by_hand_awaits_its_pinned_boat() {
         let is_healthy = |sea: &Sea| sea.finding().verdict == Verdict::Healthy;
         check!(sea, sea.sail_until(15 * MINUTE, well, is_healthy).is_some());
     }
+}
+
+/// A known issue: journal/bugs/6.74-a-late-pin-is-ignored.md.
+#[test]
+#[should_panic(expected = "healthy without its pinned boat")]
+fn even_if_a_narrower_stage_had_that_pin() {
+    let mut sea = Sea::calm();
+    sea.on_hold = set(&[1]);
+    [40.0, 100.0].into_iter().for_each(|percent| sea.order(staging(percent, &[1], &[])));
+    sea.sail(15 * MINUTE, well);
+    assert!(sea.finding().verdict != Verdict::Healthy, "healthy without its pinned boat");
 }
 
 #[test]

@@ -462,6 +462,76 @@ fn but_not_that_of_a_later_rollout_whose_beginning_is_archived() {
     assert!(shore.percent() == 100.0 && !shore.view().rollout.unwrap().paused, "it is paused");
 }
 
+fn restore_and_hear_the_records(shore: &mut ShoreAlone, backup: Vec<bytes::Bytes>) {
+    let records = Vec::from_iter(shore.node.ledger().records().cloned());
+    shore.lose_disk();
+    shore.add_notes(backup);
+    mark_restored(shore);
+    shore.restart();
+    for record in records {
+        let now = shore.time();
+        shore.node.hear_record(now, record);
+        shore.wait(1);
+    }
+}
+
+fn pauses(shore: &ShoreAlone) -> usize {
+    shore.view().audit.iter().filter(|it| it.action == AuditAction::Paused).count()
+}
+
+#[test]
+fn nor_that_of_one_which_newer_releases_have_crowded_out() {
+    use crate::sea::{MINUTE, Sea, plan, well};
+    let mut sea = Sea::calm();
+    mark_restored(&mut sea.shore);
+    sea.shore.restart();
+    sea.sail(2 * MINUTE, well);
+    sea = sea.begin(Plan { hold_back: Some(HoldBack { percent: None, for_s: 86_400 }), ..plan(&[100.0]) });
+    assert!(sea.sail_until(30 * MINUTE, well, Sea::is_complete).is_some());
+    // Each rollback of a later number takes a place among the releases that shore remembers.
+    let of_new = driftnet_shore::rollback(sea.shore.node.ledger(), NEW).unwrap();
+    for version in (3..75).map(Version) {
+        let rollback = driftnet_release::Rollback { version, ..of_new };
+        assert_eq!(sea.shore.submit(&rollback.sign(&FLEET.rollout_key, &FLEET.trust).unwrap()), Some(Ok(())));
+    }
+    sea.shore.wait(5);
+    assert_eq!(pauses(&sea.shore), 0);
+}
+
+#[test]
+fn nor_that_of_one_which_was_resumed_and_then_replaced() {
+    use crate::sea::{MINUTE, Sea, gated, well};
+    let hold_back = Some(HoldBack { percent: None, for_s: 86_400 });
+    let mut sea = Sea::rolling_out(Plan { hold_back, ..gated(&[50.0, 100.0]) });
+    let backup = sea.shore.notes();
+    sea.order(Order::Promote(NEW));
+    sea.sail(MINUTE, well);
+    restore_and_hear_the_records(&mut sea.shore, backup);
+    sea.sail(2 * MINUTE, well);
+    sea.order(Order::Resume(NEW));
+    let before = pauses(&sea.shore);
+    for version in [&*RELEASE, &FLEET.publish(&RELEASE, one_file(&noise(3, 2000)))] {
+        assert_eq!(sea.shore.publish(version), Some(Ok(())));
+        sea.shore.wait(5);
+    }
+    sea.order(Order::Begin(Version(3), gated(&[3.0, 100.0])));
+    sea.shore.wait(20);
+    assert_eq!(pauses(&sea.shore), before);
+}
+
+#[test]
+fn a_narrower_rollout_that_the_backup_has_as_complete_saves_no_holdback_from_that() {
+    use crate::sea::{MINUTE, Sea, plan, well};
+    let mut sea = Sea::complete(plan(&[25.0]));
+    let backup = sea.shore.notes();
+    sea = sea.begin(Plan { hold_back: Some(HoldBack { percent: None, for_s: 600 }), ..plan(&[100.0]) });
+    assert!(sea.sail_until(5 * MINUTE, well, |sea| sea.percent() == 100.0).is_some());
+    sea.order(Order::Pause(NEW));
+    restore_and_hear_the_records(&mut sea.shore, backup);
+    sea.sail(25 * MINUTE, well);
+    assert!(!sea.shore.view().trial.unwrap().held_back.is_empty(), "the holdback has ended");
+}
+
 fn restore_during_a_paused_holdback(has_the_records: bool) {
     use crate::sea::{MINUTE, Sea, plan, well};
     let has_held_boats = |sea: &Sea| !sea.shore.view().trial.unwrap().held_back.is_empty();

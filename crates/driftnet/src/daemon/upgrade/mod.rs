@@ -311,9 +311,10 @@ impl Upgrader {
     fn due_return(&self, now: Time, node: &Node) -> Option<Slot> {
         let (history, launcher) = self.history.as_ref().zip(self.launcher.as_ref())?;
         let due = node.ledgers().iter().filter_map(|ledger| {
-            let newest = ledger.live().find(|release| ledger.allows(release, self.boat))?;
-            let is_due = node.has_move_due(ledger.track()) || node.is_held_on(newest);
-            slot_of(newest).filter(|slot| is_due && history.is_displaced(slot) && node.has_built(newest))
+            let newest = || ledger.live().find(|release| ledger.allows(release, self.boat));
+            let held = ledger.live().find(|release| node.is_held_on(release));
+            let due = held.or_else(|| newest().filter(|_| node.has_move_due(ledger.track())))?;
+            slot_of(due).filter(|slot| history.is_displaced(slot) && node.has_built(due))
         });
         let slots = &launcher.briefing.slots;
         due.filter(|slot| {

@@ -308,6 +308,18 @@ fn and_returns_to_it_under_a_hold() {
     harbour.wait_on("auk", PROGRAM, 2);
 }
 
+#[test]
+fn even_if_a_newer_program_is_staged() {
+    let harbour = with_a_program_ruined_after(|harbour| {
+        harbour.at_shore("hold 6h auk --wait");
+        harbour.publish_script(3, "");
+        harbour.stage_on(PROGRAM, 3);
+    });
+    harbour.wait_on("auk", PROGRAM, 1);
+    repair(&harbour);
+    harbour.wait_on("auk", PROGRAM, 2);
+}
+
 /// A known issue: journal/bugs/4.106-corruption-drops-a-kept-config.md.
 #[test]
 #[should_panic(expected = "it fell to the packaged program")]

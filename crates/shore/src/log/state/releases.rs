@@ -132,6 +132,11 @@ impl Releases {
         }
     }
 
+    /// Whether newer releases may have pushed out what was known of this one.
+    pub fn have_crowded_out(&self, version: Version) -> bool {
+        self.recent.len() >= MOST_RELEASES && self.recent.iter().all(|(it, _)| *it > version)
+    }
+
     pub fn of(&self, version: Version) -> Option<&Facts> {
         self.all().find_map(|(other, facts)| (other == version).then_some(facts))
     }

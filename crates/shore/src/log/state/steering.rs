@@ -22,9 +22,9 @@ pub(crate) struct Steering {
     /// The paused versions, but for that of the rollout under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     also_paused: BTreeSet<Version>,
-    /// The versions that have been resumed with no rollout under way, since the last restore.
+    /// The versions that have been resumed since the last restore.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    also_resumed: BTreeSet<Version>,
+    resumed: BTreeSet<Version>,
     #[serde(skip_serializing_if = "Settings::is_unused")]
     settings: Settings,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
@@ -80,12 +80,12 @@ impl Steering {
                 self.flip(Switch { at, version: Some(version), paused: true });
             }
             AuditAction::Resumed => {
-                self.also_resumed.extend(self.rollout_of(version).is_none().then_some(version));
+                self.resumed.insert(version);
                 self.also_paused.remove(&version);
                 self.flip(Switch { at, version: Some(version), paused: false });
             }
             AuditAction::Restored => {
-                self.also_resumed.clear();
+                self.resumed.clear();
                 self.flip(Switch { at, version: None, paused: true });
             }
             // Shore cannot tell what the operator last wanted, and waiting is the safe guess.
@@ -134,7 +134,7 @@ impl Steering {
 
     /// Whether the log says if this version is to go on.
     pub fn has_a_word_on(&self, version: Version) -> bool {
-        self.rollout_of(version).is_some() || self.is_paused(version) || self.also_resumed.contains(&version)
+        self.rollout_of(version).is_some() || self.is_paused(version) || self.resumed.contains(&version)
     }
 
     /// All that orders have named for the version.
@@ -174,7 +174,7 @@ impl Steering {
             merged.flip(earlier.switch);
         }
         merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
-        merged.also_resumed.extend(&earlier.also_resumed);
+        merged.resumed.extend(&earlier.resumed);
         merged.settings.merge(&earlier.settings);
         merged.keeps_pauses |= earlier.keeps_pauses;
         merged

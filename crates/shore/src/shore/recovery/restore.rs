@@ -16,7 +16,7 @@ use driftnet_store::Noted;
 use super::Recovery;
 use crate::{
     findings::Unproven,
-    log::{AuditAction, Author, Ending, Entry, LocalLog, State},
+    log::{AuditAction, Author, Entry, LocalLog, State},
     shore::Shore,
 };
 
@@ -76,7 +76,8 @@ impl Shore {
         let paused = Vec::from_iter(rollouts.map(|(track, rollout)| (track, rollout.version)));
         if stands_alone {
             (self.recovery.is_blind, self.recovery.has_met_a_boat) = (true, false);
-            self.recovery.note_no_restore(self.now);
+            // The past was lost before this run began, so each report since then counts.
+            self.recovery.note_no_restore(self.started);
             self.open_term_if_blind();
         }
         for entry in entries_of_restore(self.clock.unix_s(self.now), self.newest_version(), &paused) {
@@ -162,10 +163,9 @@ impl Shore {
         }
         let state = self.state.track(self.track);
         let has_ended_here = |version| {
-            let is_done = |ending: Option<Ending>, percent: f64| {
-                ending == Some(Ending::Complete) || ending.is_some() && percent == 100.0
-            };
-            state.releases.all().any(|(it, facts)| it == version && is_done(facts.ending, facts.staged_here))
+            let mut all = state.releases.all();
+            all.any(|(it, facts)| it == version && facts.ending.is_some() && facts.staged_here == 100.0)
+                || state.releases.have_crowded_out(version)
         };
         let is_unknown =
             |&version: &Version| !state.steering.has_a_word_on(version) && !has_ended_here(version);
