@@ -488,13 +488,15 @@ fn nor_that_of_one_which_newer_releases_have_crowded_out() {
     sea.sail(2 * MINUTE, well);
     sea = sea.begin(Plan { hold_back: Some(HoldBack { percent: None, for_s: 86_400 }), ..plan(&[100.0]) });
     assert!(sea.sail_until(30 * MINUTE, well, Sea::is_complete).is_some());
-    // Each rollback of a later number takes a place among the releases that shore remembers.
-    let of_new = driftnet_shore::rollback(sea.shore.node.ledger(), NEW).unwrap();
-    for version in (3..75).map(Version) {
-        let rollback = driftnet_release::Rollback { version, ..of_new };
-        assert_eq!(sea.shore.submit(&rollback.sign(&FLEET.rollout_key, &FLEET.trust).unwrap()), Some(Ok(())));
+    let mut newest = RELEASE.clone();
+    for seed in 3..75 {
+        newest = FLEET.publish(&newest, one_file(&noise(seed, 2000)));
+        for record in [newest.records[0].clone(), FLEET.stage(&newest.release, 100.0)] {
+            let now = sea.shore.time();
+            sea.shore.node.hear_record(now, record);
+            sea.shore.wait(1);
+        }
     }
-    sea.shore.wait(5);
     assert_eq!(pauses(&sea.shore), 0);
 }
 
