@@ -102,13 +102,13 @@ impl Owner {
         let Note { fleet, born, second, bookmark } = serde_json::from_reader(BufReader::new(&file)).ok()?;
         let owner = self.clone();
         let look = move || timed::within(COPY_CHECK_TIMEOUT, move || Ok(owner.second_stamp())).ok().flatten();
-        let is_latest = born == birth_of(&file) || second.is_some() && second == look();
+        let is_latest = born == birth_of(&file).ok()? || second.is_some() && second == look();
         (fleet == self.fleet).then(|| if is_latest { bookmark } else { bookmark.outdated() })
     }
 
     fn write(&self, bookmark: Bookmark, second: Option<Stamp>) -> Result<()> {
         files::replace_with(&self.file, files::PUBLIC, |mut file| {
-            let note = Note { fleet: self.fleet, born: birth_of(file), second, bookmark };
+            let note = Note { fleet: self.fleet, born: birth_of(file)?, second, bookmark };
             Ok(file.write_all(&serde_json::to_vec(&note)?)?)
         })
     }
@@ -118,6 +118,7 @@ impl Owner {
     }
 }
 
-fn birth_of(file: &File) -> Option<SystemTime> {
-    file.metadata().and_then(|it| it.created()).ok()
+/// `None` if the filesystem keeps no such time. A failed look must not pass for that, or the file would seem a copy.
+fn birth_of(file: &File) -> io::Result<Option<SystemTime>> {
+    Ok(file.metadata()?.created().ok())
 }

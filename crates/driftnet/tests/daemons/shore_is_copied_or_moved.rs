@@ -8,7 +8,10 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harbour::Harbour;
+use crate::{
+    faulty_disk::{Calls, EIO, FaultyDisk},
+    harbour::Harbour,
+};
 
 fn publish_and_stop(harbour: &mut Harbour) {
     harbour.start("shore");
@@ -46,6 +49,19 @@ fn moving_all_but_the_second_place_to_a_new_disk_is_none() {
     }
     fs::rename(harbour.path("shore"), harbour.path("old")).unwrap();
     harbour.copy("old", "shore");
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["fleet"]["restored"], false);
+}
+
+#[test]
+fn a_failed_look_at_the_new_bookmark_does_not_make_it_a_copy() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    let blind = disk.fault(Calls::STAT, "shore/.tmp", EIO);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    // Bookmarks are written one after another, so the first is done with once a second is begun.
+    harbour.wait_until("it has begun two bookmarks", || blind.struck() >= 2);
+    harbour.stop("shore", Signal::KILL);
     harbour.start("shore");
     assert_eq!(harbour.status("shore")["fleet"]["restored"], false);
 }
