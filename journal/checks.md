@@ -884,3 +884,16 @@ These were played on the program of 24ea5b53, with the corrected check.
 |---|---|---|
 | 9702, 9703, 9706 | `api`, `weather`, `shores-and-tracks` | All kept |
 | 9701, 9704, 9705 | `keys`, `starts`, `by-hand` | **Broken:** 9, 2 and 1 needless stops. Of the six that we read, five were of a detector that was already off, and one of a sound version 1. They have not been traced. |
+
+## Ten runs on the last fixes
+
+The first five were played on 4f1f0bd4, and the rest on 5cde088a. The computer's load was 200 to 400 for the first five, and 400 to 1,000 for the rest.
+
+| Run | Kind | Result |
+|---|---|---|
+| 9801, 9802, 9804, 9805, 9806, 9809 | `rollouts`, `shores`, `keys`, `starts`, `api`, `tracks` | All kept |
+| 9803 | `upgrades` | **Failed.** Two launchers ended with a daemon that the check had killed, and the check noticed each a second after its own fault had ended. We did not change the check. |
+| 9807 | `by-hand` | **Failed.** A shore did not answer four seconds after its start, and boats of an island ran a rolled-back version for over 60 s after contact. The load may explain both, but we did not trace them. |
+| 9808, 9810 | `disks`, `forgetting` | No verdict. We interrupted them to lighten the load. |
+
+The swarm's seeds 4100000000 to 4100001499 all passed, on the same program as the first five, some by its stated exceptions.

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 544, 403 are fixed, 74 are partly fixed, 29 are open, and 38 are limits that no station can avoid, or that break no promise.
+Of the 545, 404 are fixed, 74 are partly fixed, 29 are open, and 38 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -323,6 +323,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | A shore that is moved after a crash counts as restored | limit | [12.56](12.56-the-bookmark-misjudges-a-copy.md) |
 | 12. Stale state | A narrower rollout in the backup lets a paused holdback end | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
 | 12. Stale state | A shore that was once restored pauses a long completed version | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
+| 12. Stale state | One failed look at the bookmark makes shore count as restored | fixed | [12.153](12.153-a-failed-look-makes-a-copy.md) |
 | 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
 | 13. A troubled shore | A thief's shore makes the true one stop judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
