@@ -894,6 +894,6 @@ The first five were played on 4f1f0bd4, and the rest on 5cde088a. The computer's
 | 9801, 9802, 9804, 9805, 9806, 9809 | `rollouts`, `shores`, `keys`, `starts`, `api`, `tracks` | All kept |
 | 9803 | `upgrades` | **Failed.** Two launchers ended with a daemon that the check had killed, and the check noticed each a second after its own fault had ended. We did not change the check. |
 | 9807 | `by-hand` | **Failed.** A shore did not answer four seconds after its start, and boats of an island ran a rolled-back version for over 60 s after contact. The load may explain both, but we did not trace them. |
-| 9808, 9810 | `disks`, `forgetting` | No verdict. We interrupted them to lighten the load. |
+| 9808, 9810 | `disks`, `forgetting` | **No verdict.** The check's tap ended with an error on a frame in which it read an empty message. We do not know whether the frame or the tap was wrong. |
 
 The swarm's seeds 4100000000 to 4100001499 all passed, on the same program as the first five, some by its stated exceptions.
