@@ -8,4 +8,6 @@
 
 **Fix.** The error now fails that write, so the earlier bookmark stays.
 
+That failed run fits this cause, since a resumed rollout was paused after the restart, but its log cannot prove it. The test has passed three times since.
+
 **Test.** `a_failed_look_at_the_new_bookmark_does_not_make_it_a_copy`.
