@@ -3,7 +3,9 @@
 //! Each module uses only those above it in this list, and a test checks that they form no cycle.
 //!
 //! - `timers`, `retention`, `cut`: how long a node waits, how much it keeps on its disk, and how large a chunk is.
-//! - `wire`, `link`: frames and messages, who is in range, and the way onto the air.
+//! - `wire`: frames and messages.
+//! - `context`: the station's clock, name, dice and keys.
+//! - `air`: who is in range of a radio, and the way onto its air.
 //! - `output`: what a node asks of the world.
 //! - `ledger`, `saves`, `submissions`: the signed records, their way to the disk, and those that an operator hands in.
 //! - `chunks`: which chunks this boat holds and wants, and the symbols on their way in and out.
@@ -17,12 +19,13 @@
 //! What only shore does is in the crate `driftnet-shore`, which wraps a [`Node`]. Who sends which chunk when
 //! is in `driftnet-transfer`.
 
+mod air;
 mod chunks;
+mod context;
 mod cut;
 mod install;
 mod instructions;
 mod ledger;
-mod link;
 mod node;
 mod output;
 mod reports;

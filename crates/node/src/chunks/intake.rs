@@ -6,7 +6,8 @@ use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{ChunkTable, Stream, timers::WRITE_RETRY_INTERVAL};
 use crate::{
-    link::Link,
+    air::Interface,
+    context::Context,
     output::{Event, Outputs},
     wire::stream_id,
 };
@@ -38,19 +39,20 @@ impl ChunkTable {
     /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher.
     pub fn handle_symbol(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         out: &mut Outputs,
         sender: BoatId,
         chunk: ChunkId,
         symbol: &Symbol,
     ) -> Option<ChunkId> {
         if self.reassembly.contradicts(chunk, symbol) {
-            self.start_verifying(link);
+            self.start_verifying(cx, interface);
         }
-        if !self.is_verifying(link.now) {
-            self.take(link.now, out, chunk, symbol, None)
-        } else if self.verifying.clears(link, sender, chunk, symbol) {
-            self.take(link.now, out, chunk, symbol, Some(sender))
+        if !self.is_verifying(cx.now) {
+            self.take(cx.now, out, chunk, symbol, None)
+        } else if self.verifying.clears(cx, interface, sender, chunk, symbol) {
+            self.take(cx.now, out, chunk, symbol, Some(sender))
         } else {
             None
         }
@@ -64,8 +66,8 @@ impl ChunkTable {
     }
 
     /// Drops the symbols that were taken on trust, since they are probably spoilt too.
-    fn start_verifying(&mut self, link: &mut Link) {
-        if self.verifying.raise(link) {
+    fn start_verifying(&mut self, cx: &mut Context, interface: &mut Interface) {
+        if self.verifying.raise(cx, interface) {
             self.reassembly.purge(None);
         }
     }
@@ -117,13 +119,14 @@ impl ChunkTable {
 
     pub fn handle_assembled(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         out: &mut Outputs,
         chunk: &ChunkRef,
         result: &Result<(), JobError>,
     ) {
         let id = stream_id(chunk.release.id(), chunk.part).chunk(chunk.number);
-        self.settle_symbols(link, out, id, result);
+        self.settle_symbols(cx, interface, out, id, result);
         match result {
             Ok(()) if self.is_removing(&chunk.release) => {}
             Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
@@ -144,7 +147,8 @@ impl ChunkTable {
     /// Keeps or drops the symbols of a chunk whose job has ended, and judges those who vouched for them.
     fn settle_symbols(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         out: &mut Outputs,
         id: ChunkId,
         result: &Result<(), JobError>,
@@ -153,13 +157,13 @@ impl ChunkTable {
         self.refused.retain(|&stream, refused| stream.chunk(refused.number) != id);
         let guilty = match result {
             Err(JobError::Disk(_)) if !self.refused.contains_key(&id.stream) => {
-                let retry_at = link.now + WRITE_RETRY_INTERVAL;
+                let retry_at = cx.now + WRITE_RETRY_INTERVAL;
                 self.refused.insert(id.stream, Refused { number: id.number, retry_at });
                 None
             }
             Err(JobError::Damaged) => {
-                self.start_verifying(link);
-                let suspect = self.verifying.blame(link.now, out, &shares);
+                self.start_verifying(cx, interface);
+                let suspect = self.verifying.blame(cx.now, out, &shares);
                 self.reassembly.remove_share(id, suspect);
                 suspect.filter(|_| shares.len() == 1)
             }
@@ -173,7 +177,7 @@ impl ChunkTable {
             self.verifying.acquit(shares.into_keys().flatten());
         }
         if let Some(boat) = guilty {
-            self.verifying.convict(link.now, out, boat);
+            self.verifying.convict(cx.now, out, boat);
             self.reassembly.purge(guilty);
         }
     }

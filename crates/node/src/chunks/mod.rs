@@ -33,7 +33,8 @@ use self::{
 };
 pub(crate) use self::{sending::Transfer, vouching::Vouching};
 use crate::{
-    link::Link,
+    air::Interface,
+    context::Context,
     output::{Event, Outputs},
     wire::stream_id,
 };
@@ -164,7 +165,7 @@ impl ChunkTable {
     /// of them is lacking, and these `models`. Any other delta is removed, unless it is `to_shelve`.
     pub fn arrange(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
         out: &mut Outputs,
         wants: Vec<Want>,
         to_shelve: &[&Release],
@@ -199,16 +200,20 @@ impl ChunkTable {
         let streams = &self.streams;
         self.reassembly
             .retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.state.want.contains(chunk.number)));
-        self.retry_refused(link.now, out);
+        self.retry_refused(cx.now, out);
         self.wanted = wanted.iter().map(|item| item.stream).collect();
         wanted.retain(|item| self.can_take(item.stream));
-        link.lacks_chunks = wanted.iter().any(|item| item.lacking);
-        self.priority.set(link.now, &wanted);
-        if !self.priority.streams().is_empty() {
-            self.verifying.remind(link);
-        }
-        self.owners.review(link.now, |id| self.streams.contains_key(&id));
+        cx.lacks_chunks = wanted.iter().any(|item| item.lacking);
+        self.priority.set(cx.now, &wanted);
+        self.owners.review(cx.now, |id| self.streams.contains_key(&id));
         self.is_serving = is_serving;
+    }
+
+    /// Repeats any request for vouchers on this radio, while there is something to fetch.
+    pub fn ask_for_vouchers(&mut self, cx: &mut Context, interface: &mut Interface) {
+        if !self.priority.streams().is_empty() {
+            self.verifying.remind(cx, interface);
+        }
     }
 
     /// Closes every stream but the deltas among `wants`.

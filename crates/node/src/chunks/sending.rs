@@ -7,12 +7,13 @@ use std::time::Duration;
 use driftnet_base::{BoatId, ChunkId, Rng, StreamId, Time};
 use driftnet_release::{Symbol, Verified};
 use driftnet_transfer::{
-    self as transfer, Air, Context, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, SymbolId,
+    self as transfer, Air, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, SymbolId,
 };
 
 use super::{ChunkTable, encode_cache::EncodeCache, vouching::Vouching};
 use crate::{
-    link::{Class, Egress, Link},
+    air::{Class, Egress, Interface},
+    context::Context,
     output::{Event, Outputs},
     wire::Message,
 };
@@ -32,30 +33,45 @@ impl Transfer {
         Self { strategy, counters: Counters::default(), cache: EncodeCache::default(), vouching, rng }
     }
 
-    pub fn handle(&mut self, link: &mut Link, out: &mut Outputs, table: &mut ChunkTable, input: Input) {
-        self.call(link, out, table, |strategy, cx| strategy.handle(cx, input));
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        out: &mut Outputs,
+        table: &mut ChunkTable,
+        input: Input,
+    ) {
+        self.call(cx, interface, out, table, |strategy, cx| strategy.handle(cx, input));
     }
 
-    pub fn poll(&mut self, link: &mut Link, out: &mut Outputs, table: &mut ChunkTable) {
-        self.call(link, out, table, |strategy, cx| strategy.poll(cx));
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        out: &mut Outputs,
+        table: &mut ChunkTable,
+    ) {
+        self.call(cx, interface, out, table, |strategy, cx| strategy.poll(cx));
     }
 
     fn call(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         out: &mut Outputs,
         table: &mut ChunkTable,
-        call: impl FnOnce(&mut dyn Strategy, &mut Context),
+        call: impl FnOnce(&mut dyn Strategy, &mut transfer::Context),
     ) {
         let Self { strategy, counters, cache, vouching, rng } = self;
-        let position = link.position();
-        let is_wary = link.egress.prover.is_wary(link.now);
-        let Link { now, id, radio, ref neighbours, ref mut egress, .. } = *link;
-        let mut air = Sender { now, egress, out, table, cache, vouching, sent: Vec::new() };
+        let position = cx.position();
+        let is_wary = cx.prover.is_wary(cx.now);
+        let (now, id) = (cx.now, cx.id);
+        let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
+        let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, now };
         call(
             &mut **strategy,
-            &mut Context {
+            &mut transfer::Context {
                 now,
                 id,
                 radio,
@@ -70,7 +86,7 @@ impl Transfer {
         );
         air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
         if strategy.take_suspicion() {
-            egress.prover.turn_wary(now);
+            cx.prover.turn_wary(now);
         }
         if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
             let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second);
@@ -113,7 +129,7 @@ impl transfer::Chunks for TableView<'_> {
 
 /// How a strategy reaches the air.
 struct Sender<'a> {
-    now: Time,
+    cx: &'a mut Context,
     egress: &'a mut Egress,
     out: &'a mut Outputs,
     table: &'a ChunkTable,
@@ -126,14 +142,14 @@ impl Sender<'_> {
     fn symbol(&mut self, id: SymbolId) -> Option<Verified<Symbol>> {
         let stream = self.table.streams.get(&id.chunk.stream).filter(|_| self.table.is_serving)?;
         let is_held = id.xor.with(id.chunk.number).all(|number| stream.state.have.contains(number));
-        is_held.then(|| self.cache.get(self.now, self.out, stream, id))?
+        is_held.then(|| self.cache.get(self.cx.now, self.out, stream, id))?
     }
 }
 
 impl Air for Sender<'_> {
     fn send(&mut self, class: transfer::Class, to: Option<BoatId>, messages: Vec<Payload>) {
         let messages: Vec<_> = messages.into_iter().map(Message::Transfer).collect();
-        self.egress.send(self.now, egress_class(class), to, &messages);
+        self.egress.send(self.cx, egress_class(class), to, &messages);
     }
 
     fn prepare(&mut self, symbol: SymbolId) -> bool {
@@ -142,11 +158,11 @@ impl Air for Sender<'_> {
 
     fn send_symbol(&mut self, to: Option<BoatId>, id: SymbolId) -> u32 {
         let Some(symbol) = self.symbol(id) else { return 0 };
-        let voucher = self.vouching.voucher_before(self.now, self.cache, to, id);
+        let voucher = self.vouching.voucher_before(self.cx.now, self.cache, to, id);
         if let Some(voucher) = &voucher {
-            self.egress.send(self.now, Class::Control, to, std::slice::from_ref(voucher));
+            self.egress.send(self.cx, Class::Control, to, std::slice::from_ref(voucher));
         }
-        self.egress.send_symbol(self.now, to, id.chunk, &symbol, id.is_floor);
+        self.egress.send_symbol(self.cx, to, id.chunk, &symbol, id.is_floor);
         if self.table.priority.one_at_a_time {
             self.sent.push(id.chunk.stream);
         }
@@ -158,23 +174,23 @@ impl Air for Sender<'_> {
     }
 
     fn room_at(&self) -> Time {
-        self.egress.room_for_a_pull_at(self.now)
+        self.egress.room_for_a_pull_at(self.cx.now)
     }
 
     fn clear_at(&self) -> Time {
-        self.egress.clear_at(self.now)
+        self.egress.clear_at(self.cx.now)
     }
 
     fn next_slot(&mut self) -> Time {
-        self.egress.next_slot(self.now, false)
+        self.egress.next_slot(self.cx.now, false)
     }
 
     fn is_quiet_period(&self) -> bool {
-        self.egress.is_quiet_period(self.now)
+        self.egress.is_quiet_period(self.cx.now)
     }
 
     fn period(&self, class: transfer::Class, len: usize) -> Duration {
-        self.egress.period(self.now, egress_class(class), len)
+        self.egress.period(self.cx.now, egress_class(class), len)
     }
 
     fn set_control_slots(&mut self, slots: Option<ControlSlots>) {

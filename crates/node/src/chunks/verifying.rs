@@ -17,7 +17,8 @@ use super::timers::{
     VOUCHER_REQUEST_INTERVAL,
 };
 use crate::{
-    link::{Class, Link},
+    air::{Class, Interface},
+    context::Context,
     output::{Event, Outputs},
     wire::Message,
 };
@@ -66,24 +67,31 @@ impl Verifying {
     }
 
     /// Call now and then, while anything is wanted.
-    pub fn remind(&mut self, link: &mut Link) {
-        if self.is_on(link.now) && link.now >= self.remind_at {
-            self.remind_at = link.now + VOUCHER_REQUEST_INTERVAL;
-            link.send(Class::Advert, None, &[Message::WantVouchers]);
+    pub fn remind(&mut self, cx: &mut Context, interface: &mut Interface) {
+        if self.is_on(cx.now) && cx.now >= self.remind_at {
+            self.remind_at = cx.now + VOUCHER_REQUEST_INTERVAL;
+            interface.send(cx, Class::Advert, None, &[Message::WantVouchers]);
         }
     }
 
     /// Whether `sender` has vouched for the symbol. If not, it waits for a voucher.
-    pub fn clears(&mut self, link: &Link, sender: BoatId, chunk: ChunkId, symbol: &Symbol) -> bool {
-        if self.bans(link.now, sender) {
+    pub fn clears(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        sender: BoatId,
+        chunk: ChunkId,
+        symbol: &Symbol,
+    ) -> bool {
+        if self.bans(cx.now, sender) {
             return false;
         }
         let fingerprint = Fingerprint::of(chunk.stream.0, chunk.number, symbol);
         let vouched = self.vouchers.iter().any(|(signer, v)| *signer == sender && v.contains(&fingerprint));
         if vouched {
             let (signer, airtime) =
-                (self.signers.entry(sender).or_default(), link.radio.bare_airtime(MAX_DATAGRAM));
-            signer.is_credible |= !signer.pace.take(link.now, airtime.div_f64(CREDIBLE_SHARE));
+                (self.signers.entry(sender).or_default(), interface.radio.bare_airtime(MAX_DATAGRAM));
+            signer.is_credible |= !signer.pace.take(cx.now, airtime.div_f64(CREDIBLE_SHARE));
         } else {
             self.waiting.push((fingerprint, chunk, symbol.clone()));
         }
@@ -103,12 +111,12 @@ impl Verifying {
     }
 
     /// A symbol was wrong. Returns whether this boat was trusting until now.
-    pub fn raise(&mut self, link: &mut Link) -> bool {
-        let was_trusting = !self.is_on(link.now);
+    pub fn raise(&mut self, cx: &mut Context, interface: &mut Interface) -> bool {
+        let was_trusting = !self.is_on(cx.now);
         if was_trusting {
-            link.send(Class::Control, None, &[Message::WantVouchers]);
+            interface.send(cx, Class::Control, None, &[Message::WantVouchers]);
         }
-        self.until = link.now + VERIFYING_PERIOD;
+        self.until = cx.now + VERIFYING_PERIOD;
         was_trusting
     }
 

@@ -4,7 +4,8 @@ use driftnet_release::{Instruction, LogPiece, Secret, Task, Trust, role};
 
 use super::AnswerTimer;
 use crate::{
-    link::Link,
+    air::Interface,
+    context::Context,
     output::{Event, Outputs},
     routing::Router,
     wire::{Envelope, Priority},
@@ -17,12 +18,12 @@ const PRIORITY: Priority = Priority::Soon;
 pub(crate) struct LogSender(AnswerTimer);
 
 impl LogSender {
-    pub fn review(&mut self, link: &Link, out: &mut Outputs, router: &Router) {
+    pub fn review(&mut self, cx: &Context, interface: &Interface, out: &mut Outputs, router: &Router) {
         let Some(list) = router.flood.list() else { return };
-        let asks = |it: &&Instruction| it.task == Task::SendLog && it.is_for(link.id);
+        let asks = |it: &&Instruction| it.task == Task::SendLog && it.is_for(cx.id);
         if let Some(request) = list.instructions.iter().find(asks)
-            && router.relay.has_way(link, PRIORITY)
-            && self.0.is_due(link.now, request, list)
+            && router.relay.has_way(cx, interface, PRIORITY)
+            && self.0.is_due(cx.now, request, list)
         {
             out.event(Event::HeardLogRequest);
         }
@@ -30,14 +31,15 @@ impl LogSender {
 
     pub fn send(
         &self,
-        link: &mut Link,
+        cx: &Context,
+        interface: &Interface,
         router: &mut Router,
         log: &[u8],
         key: &Secret<role::Boat>,
         trust: &Trust,
     ) {
-        for piece in LogPiece::cut(log, link.id, self.0.number, key, trust) {
-            router.relay.post(link, Envelope { priority: PRIORITY, report: piece });
+        for piece in LogPiece::cut(log, cx.id, self.0.number, key, trust) {
+            router.relay.post(cx, interface, Envelope { priority: PRIORITY, report: piece });
         }
     }
 }

@@ -19,17 +19,17 @@ const UPLINK_HOPS: u8 = 7;
 
 impl Node {
     pub fn id(&self) -> BoatId {
-        self.link.id
+        self.cx.id
     }
 
     /// Moves the node's time on, for a caller that acts between two of the node's own inputs.
     pub fn set_time(&mut self, now: Time) {
-        self.link.now = now;
+        self.cx.now = now;
     }
 
     /// A boat with an uplink is one hop from shore, wherever it is.
     pub fn set_uplink(&mut self, has_uplink: bool) {
-        self.link.neighbours.set_uplink(has_uplink);
+        self.interface.neighbours.set_uplink(has_uplink);
         self.router.relay.is_home = has_uplink;
     }
 
@@ -52,7 +52,7 @@ impl Node {
 
     /// With an uplink, turns the reports that wait for the radio into [`Notice::Report`]s.
     pub fn hand_over_reports(&mut self) {
-        self.router.relay.hand_over(&self.link, &mut self.out);
+        self.router.relay.hand_over(&self.cx, &self.interface, &mut self.out);
     }
 
     /// Takes a report that another station heard.
@@ -62,7 +62,7 @@ impl Node {
 
     /// Takes a record as from a neighbour.
     pub fn hear_record(&mut self, now: Time, record: Verified<Record>) {
-        self.link.now = now;
+        self.cx.now = now;
         self.hear(record);
     }
 
@@ -73,21 +73,23 @@ impl Node {
 
     /// This station's part in the searches for models.
     pub fn adverts(&self) -> Vec<RouteAdvert> {
-        self.tracks.iter().flat_map(|track| track.search.adverts(self.link.now)).collect()
+        self.tracks.iter().flat_map(|track| track.search.adverts(self.cx.now)).collect()
     }
 
     /// Takes a peer's adverts as from a neighbour, except that a route to a gateway must end there.
     pub fn hear_adverts(&mut self, now: Time, peer: BoatId, mut adverts: Vec<RouteAdvert>) {
-        self.link.now = now;
+        self.cx.now = now;
         let is_ashore = self.id().is_shore() && peer.is_shore();
-        let further = if is_ashore || self.link.neighbours.contains(peer) { 0 } else { UPLINK_HOPS };
+        let further = if is_ashore || self.interface.neighbours.contains(peer) { 0 } else { UPLINK_HOPS };
         for advert in &mut adverts {
             advert.hops = advert
                 .hops
                 .filter(|&hops| peer.is_shore() || hops == 0)
                 .map(|hops| hops.saturating_add(further));
         }
-        self.with_each_track(|track, shared| track.search.handle(shared.link, shared.ledger, peer, &adverts));
+        self.with_each_track(|track, shared| {
+            track.search.handle(shared.cx, shared.interface, shared.ledger, peer, &adverts)
+        });
     }
 
     /// The station has compared records over the backhaul, so it need not meet another by radio before it moves forward.
@@ -151,7 +153,7 @@ impl Node {
             Ok(()) => self.table.add(&mut self.out, &chunk.release, [chunk.number]),
             Err(error) => self.out.disk_error(error),
         }
-        self.tracks.iter_mut().for_each(|track| track.handle_assembled(self.link.now, &chunk, &result));
+        self.tracks.iter_mut().for_each(|track| track.handle_assembled(self.cx.now, &chunk, &result));
         self.out.notice(Notice::ChunkSaved { chunk, is_saved: result.is_ok() });
     }
 
@@ -181,7 +183,7 @@ impl Node {
             self.submissions.held.as_mut()?.extract_if(.., |it| it.ticket == ticket).next()?.delta?;
         if keeps_delta {
             self.leftovers.await_manifest(&release);
-            self.review_at = self.link.now;
+            self.review_at = self.cx.now;
         }
         Some(release)
     }

@@ -20,12 +20,12 @@ impl Node {
 
     /// The time of the latest call.
     pub fn now(&self) -> Time {
-        self.link.now
+        self.cx.now
     }
 
     /// Brings the next review forward to now.
     pub fn review_now(&mut self, now: Time) {
-        self.link.now = now;
+        self.cx.now = now;
         self.review();
     }
 
@@ -36,7 +36,7 @@ impl Node {
 
     /// The station's only source of randomness, so that one seed replays all that it does.
     pub fn rng(&mut self) -> &mut Rng {
-        &mut self.link.rng
+        &mut self.cx.rng
     }
 
     pub fn station_key(&self) -> &Secret<role::Boat> {
@@ -44,7 +44,7 @@ impl Node {
     }
 
     pub fn radio(&self) -> Radio {
-        self.link.radio
+        self.interface.radio
     }
 
     /// Whether the release is built here, or can be built with nothing more from the air.
@@ -75,7 +75,7 @@ impl Node {
 
     /// Saves what shore has signed or decided. It takes effect once that is done, and [`Notice::InForce`] then follows.
     pub fn save_order(&mut self, entry: Noted, urgency: Urgency, ticket: Option<Ticket>) {
-        let mut save = Save::new(self.link.now, urgency, vec![entry]);
+        let mut save = Save::new(self.cx.now, urgency, vec![entry]);
         save.ticket = ticket;
         self.saves.push(save);
     }
@@ -103,7 +103,7 @@ impl Node {
 
     /// Why nothing can be saved in the data folder's log, while that is so.
     pub fn cannot_save(&self) -> Option<&str> {
-        self.saves.failure(self.link.now)
+        self.saves.failure(self.cx.now)
     }
 
     /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.
@@ -113,12 +113,12 @@ impl Node {
 
     /// Whether a release is moving within earshot.
     pub fn hears_a_transfer(&self) -> bool {
-        self.link.egress.is_busy(self.link.now)
+        self.interface.egress.is_busy(self.cx.now)
     }
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.router.flood.handle_list(&mut self.link, &self.ledgers, signed);
+        self.router.flood.handle_list(&mut self.cx, &mut self.interface, &self.ledgers, signed);
     }
 
     /// The stamp of the latest question that this node has heard, which the next must exceed.
@@ -130,7 +130,7 @@ impl Node {
     pub fn ask(&mut self, stamp: Stamp, asked: BitSet) {
         let trust = self.ledgers.trust();
         let signed = Question { stamp, asked, licence: self.licence.clone() }.sign(&self.key, trust);
-        self.router.questions.handle(&mut self.link, trust, &signed);
+        self.router.questions.handle(&mut self.cx, &mut self.interface, trust, &signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.

@@ -12,13 +12,13 @@ use crate::{track::Activity, wire::Digest};
 impl Node {
     /// `None` if no neighbour claims to have a way. Only [`has_answer`](Self::has_answer) is proof of one.
     pub fn hops_to_shore(&self) -> Option<u8> {
-        Some(self.router.relay.hops(&self.link)).filter(|&hops| hops < UNREACHABLE)
+        Some(self.router.relay.hops(&self.cx, &self.interface)).filter(|&hops| hops < UNREACHABLE)
     }
 
     /// The neighbours that may reach shore only through this boat. A gateway that has none names every neighbour that has a
     /// way to shore, since an answer over its uplink says nothing of its radio.
     pub fn dependants(&self) -> Vec<BoatId> {
-        let neighbours = &self.link.neighbours;
+        let neighbours = &self.interface.neighbours;
         let from = |least| {
             let in_contact = neighbours.iter().filter(|(_, it)| (least..UNREACHABLE).contains(&it.hops));
             Vec::from_iter(in_contact.map(|(boat, _)| boat))
@@ -38,12 +38,12 @@ impl Node {
 
     /// What the track's detector has confirmed, unless it has stopped giving scores.
     pub fn running_on(&self, track: TrackName) -> Option<Version> {
-        self.track(track).running(self.link.now)
+        self.track(track).running(self.cx.now)
     }
 
     /// Brings forward the next hello, which tells the neighbours of this boat's way to shore.
     pub fn greet_soon(&mut self) {
-        self.gossip.greet_soon(&mut self.link);
+        self.gossip.greet_soon(&mut self.cx);
     }
 
     /// Sets whether the track's reports ask shore for an answer. To stop asking forgets any answer.
@@ -59,12 +59,12 @@ impl Node {
     pub fn has_answer(&self, track: TrackName) -> bool {
         let asked = self.track(track).asking_since.zip(self.router.flood.list());
         asked.is_some_and(|(since, list)| {
-            list.stamp != since && list.answered.contains(&(self.link.id, self.boot as u16))
+            list.stamp != since && list.answered.contains(&(self.cx.id, self.boot as u16))
         })
     }
 
     pub fn activity(&self, track: TrackName) -> Activity {
-        self.track(track).activity(self.link.now, self.ledger_of(track))
+        self.track(track).activity(self.cx.now, self.ledger_of(track))
     }
 
     /// Whether the track's `health` has failed since it last gave a score, or the model was loaded.

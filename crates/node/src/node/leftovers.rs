@@ -60,7 +60,7 @@ impl Node {
         let known = Vec::from_iter(self.ledgers.releases());
         self.leftovers.0.retain(|(release, _)| !known.contains(&release));
         for (release, at) in self.leftovers.0.iter_mut() {
-            if at.take_if(|at| *at <= self.link.now).is_some() {
+            if at.take_if(|at| *at <= self.cx.now).is_some() {
                 self.submissions.forget_chunks(release);
                 self.out.job(Job::RemoveDelta(release.clone()));
             }

@@ -24,10 +24,11 @@ use driftnet_transfer::{Input, Strategy, SymbolId};
 pub use self::status::{ReleaseStatus, Status};
 use self::{records::announce, second::SecondPlace, spares::Spares};
 use crate::{
+    air::Interface,
     chunks::{ChunkTable, Transfer, Vouching},
+    context::{Context, Proven, Prover},
     instructions::LogSender,
     ledger::{Ledger, Ledgers},
-    link::{Link, Proven, Prover},
     output::{Notice, Output, Outputs},
     reports::Reporter,
     retention::Retention,
@@ -63,7 +64,8 @@ pub struct Settings {
 /// [`poll_output`](Self::poll_output) until it is empty, doing what each output says in order, and then
 /// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
 pub struct Node {
-    link: Link,
+    cx: Context,
+    interface: Interface,
     out: Outputs,
     key: Secret<role::Boat>,
     licence: Bytes,
@@ -104,10 +106,10 @@ impl Node {
             contents.trust.fleet(),
             settings.radio.kind,
         );
-        let mut link =
-            Link::new(settings.id, settings.radio, &settings.frame_key, prover, settings.seed, now);
+        let mut cx = Context::new(settings.id, &settings.frame_key, prover, settings.seed, now);
+        let interface = Interface::new(&mut cx, settings.radio);
         let at_shore = settings.id.is_shore();
-        let boot = if at_shore { link.rng.u32(1..) } else { link.rng.u16(..).into() };
+        let boot = if at_shore { cx.rng.u32(1..) } else { cx.rng.u16(..).into() };
         let second = SecondPlace::new(now, &contents, at_shore);
         let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
         if !at_shore {
@@ -117,11 +119,11 @@ impl Node {
             ledgers.of_mut(summary.track()).pass_on(summary);
         }
         let table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
-        let vouching = Vouching::new(link.rng.fork());
-        let witnesses = Witnesses::new(&mut link, settings.key.clone(), settings.licence.clone());
+        let vouching = Vouching::new(cx.rng.fork());
+        let witnesses = Witnesses::new(&mut cx, settings.key.clone(), settings.licence.clone());
         let mut node = Self {
-            gossip: Gossip::new(&mut link, &ledgers, witnesses),
-            transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
+            gossip: Gossip::new(&mut cx, &interface, &ledgers, witnesses),
+            transfer: Transfer::new(settings.strategy, vouching, cx.rng.fork()),
             tracks: Vec::new(),
             sample_every: settings.sample_every,
             retention: settings.retention,
@@ -129,7 +131,7 @@ impl Node {
             has_gateway: false,
             peer_digests: Vec::new(),
             submissions: Submissions::default(),
-            router: Router::new(&mut link),
+            router: Router::new(&mut cx),
             log_sender: LogSender::default(),
             boot,
             saves: Saves::default(),
@@ -142,7 +144,8 @@ impl Node {
             review_at: now,
             key: settings.key,
             licence: settings.licence,
-            link,
+            cx,
+            interface,
             out: Outputs::default(),
             ledgers,
             table,
@@ -159,7 +162,7 @@ impl Node {
         }
         if node.tracks.iter().any(Track::is_in_a_hurry) {
             // A neighbour answers a hello with shore's list.
-            node.gossip.greet_soon(&mut node.link);
+            node.gossip.greet_soon(&mut node.cx);
         }
         node.rekey();
         node.review();
@@ -168,20 +171,27 @@ impl Node {
 
     /// Call for each frame from the air.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
-        self.link.now = now;
+        self.cx.now = now;
         let from = frame.sender;
         // A frame in this boat's own name is a copy or a forgery.
-        if from == self.link.id {
-            return self.link.egress.prover.turn_wary(now);
+        if from == self.cx.id {
+            return self.cx.prover.turn_wary(now);
         }
         self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
-        self.link.egress.count(now, len, is_symbol);
+        self.interface.egress.heard(now, len, is_symbol);
         self.tell_strategy(Input::Frame { from, len, is_symbol });
         match &frame.body {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
-                self.link.egress.saw_symbol(now);
-                let of = self.table.handle_symbol(&mut self.link, &mut self.out, from, *chunk, symbol);
+                self.interface.egress.saw_symbol(now);
+                let of = self.table.handle_symbol(
+                    &mut self.cx,
+                    &mut self.interface,
+                    &mut self.out,
+                    from,
+                    *chunk,
+                    symbol,
+                );
                 let symbol = SymbolId {
                     chunk: *chunk,
                     xor: symbol.xor,
@@ -191,16 +201,16 @@ impl Node {
                 self.tell_strategy(Input::Symbol { from, symbol, of });
             }
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
-                self.link.heard(frame, messages);
-                let proven =
-                    self.link.egress.prover.check(now, self.ledgers.trust(), self.link.id, from, messages);
+                self.interface.heard(&self.cx, frame, messages);
+                let proven = self.cx.prover.check(now, self.ledgers.trust(), self.cx.id, from, messages);
                 self.keyring()
                     .heeded(frame, messages)
                     .for_each(|message| self.handle_message(from, proven, message));
-                if self.tracks.iter().any(Track::is_in_a_hurry) && Reporter::has_way(&self.link, &self.router)
+                if self.tracks.iter().any(Track::is_in_a_hurry)
+                    && Reporter::has_way(&self.cx, &self.interface, &self.router)
                 {
                     // The boats behind this one may be as short of time, and need its way to shore.
-                    self.gossip.greet_soon(&mut self.link);
+                    self.gossip.greet_soon(&mut self.cx);
                     self.review_at = now;
                 }
             }
@@ -213,19 +223,19 @@ impl Node {
 
     fn handle_message(&mut self, from: BoatId, proven: Proven, message: &Message) {
         self.tracks.iter_mut().for_each(Track::note_company);
-        let Self { link, out, ledgers, .. } = self;
+        let Self { cx, interface, out, ledgers, .. } = self;
         match message {
-            _ if !link.egress.prover.heeds(link.now, proven, message) => {}
+            _ if !cx.prover.heeds(cx.now, proven, message) => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::Summary(signed) => self.hear_summary(signed),
-            Message::WantVouchers => self.transfer.vouching.asked(link.now),
-            Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, from, voucher),
+            Message::WantVouchers => self.transfer.vouching.asked(cx.now),
+            Message::Voucher(voucher) => self.table.handle_voucher(cx.now, out, from, voucher),
             Message::Search(adverts) => self.with_each_track(|track, shared| {
-                track.search.handle(shared.link, shared.ledger, from, adverts)
+                track.search.handle(shared.cx, shared.interface, shared.ledger, from, adverts)
             }),
             _ => {
-                self.router.handle(link, out, ledgers, from, message);
-                if let Some(record) = self.gossip.handle(link, ledgers, from, message) {
+                self.router.handle(cx, interface, out, ledgers, from, message);
+                if let Some(record) = self.gossip.handle(cx, interface, ledgers, from, message) {
                     self.hear(record);
                 }
             }
@@ -233,26 +243,27 @@ impl Node {
     }
 
     fn tell_strategy(&mut self, input: Input) {
-        self.transfer.handle(&mut self.link, &mut self.out, &mut self.table, input);
+        self.transfer.handle(&mut self.cx, &mut self.interface, &mut self.out, &mut self.table, input);
     }
 
     fn poll_strategy(&mut self) {
-        self.transfer.poll(&mut self.link, &mut self.out, &mut self.table);
+        self.transfer.poll(&mut self.cx, &mut self.interface, &mut self.out, &mut self.table);
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        self.link.now = now;
-        self.link.poll();
+        self.cx.now = now;
+        self.interface.poll(&self.cx);
         if now >= self.gossip.deadline() {
-            let greeting = self.transfer.strategy.greeting(&self.link.neighbours).map(Message::Transfer);
-            let greetings = [self.router.gradient_advert(&self.link)].into_iter().chain(greeting);
+            let greeting = self.transfer.strategy.greeting(&self.interface.neighbours).map(Message::Transfer);
+            let greetings =
+                [self.router.gradient_advert(&self.cx, &self.interface)].into_iter().chain(greeting);
             let installed: Vec<_> = self.tracks.iter().map(Track::installed).collect();
-            self.gossip.poll(&mut self.link, &self.ledgers, &installed, greetings);
+            self.gossip.poll(&mut self.cx, &mut self.interface, &self.ledgers, &installed, greetings);
         }
         if now >= self.router.deadline() {
-            self.router.poll(&mut self.link);
+            self.router.poll(&mut self.cx, &mut self.interface);
         }
-        self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.link));
+        self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interface));
         if now >= self.review_at {
             self.review();
         }
@@ -262,8 +273,8 @@ impl Node {
     }
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
-        self.link.now = now;
-        let Self { link, out, table, .. } = self;
+        self.cx.now = now;
+        let Self { cx, interface, out, table, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
                 self.transfer.cache.fill(symbols);
@@ -279,9 +290,9 @@ impl Node {
                 });
             }
             Done::Assemble(chunk, result) => {
-                table.handle_assembled(link, out, &chunk, &result);
+                table.handle_assembled(cx, interface, out, &chunk, &result);
                 if result.is_ok() {
-                    link.gained_at = Some(now);
+                    cx.gained_at = Some(now);
                 }
                 self.tracks.iter_mut().for_each(|track| track.handle_assembled(now, &chunk, &result));
             }
@@ -327,12 +338,19 @@ impl Node {
     /// Call for each fix of the station's own position, about once a second. A fix that is not renewed lapses after ten
     /// seconds, and `None` ends it at once. This causes no output and moves no deadline.
     pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
-        self.link.fix = position.map(|position| (now, position));
+        self.cx.fix = position.map(|position| (now, position));
     }
 
     /// Answers [`Event::HeardLogRequest`](crate::Event::HeardLogRequest) with the end of the station's log.
     pub fn send_log(&mut self, log: &[u8]) {
-        self.log_sender.send(&mut self.link, &mut self.router, log, &self.key, self.ledgers.trust());
+        self.log_sender.send(
+            &self.cx,
+            &self.interface,
+            &mut self.router,
+            log,
+            &self.key,
+            self.ledgers.trust(),
+        );
     }
 
     /// No move to a newer version begins on these tracks, until the next call leaves them out.
@@ -347,7 +365,7 @@ impl Node {
 
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
-        self.link.now = now;
+        self.cx.now = now;
         self.is_ending = true;
         self.tracks.iter_mut().for_each(|track| track.end(now));
         self.review();
@@ -355,24 +373,24 @@ impl Node {
 
     /// Whether no forbidden model is left running and nothing is left to save, or the time for that is up.
     pub fn may_end(&self) -> bool {
-        self.tracks.iter().all(|track| track.may_end(self.link.now, self.saves.has_first_saves()))
+        self.tracks.iter().all(|track| track.may_end(self.cx.now, self.saves.has_first_saves()))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let frame = self.link.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
+        let frame = self.interface.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
         // A save comes last, so that it takes all that there is, and shore has added its notes.
-        frame.or_else(|| self.out.pop()).or_else(|| self.saves.next_job(self.link.now).map(Output::Job))
+        frame.or_else(|| self.out.pop()).or_else(|| self.saves.next_job(self.cx.now).map(Output::Job))
     }
 
     pub fn poll_timeout(&self) -> Time {
         let searches = self.tracks.iter().map(|track| track.search.deadline());
         searches
             .fold(self.review_at, Time::min)
-            .min(self.link.deadline())
+            .min(self.interface.deadline())
             .min(self.gossip.deadline())
             .min(self.router.deadline())
             .min(self.transfer.strategy.deadline())
-            .max(self.link.now)
+            .max(self.cx.now)
     }
 
     /// Ask whenever the outputs are empty. While this holds, the lanes that [give way](driftnet_store::Lane::gives_way)
@@ -392,28 +410,28 @@ impl Node {
 
     /// The keys to give [`Frame::open`].
     pub fn keyring(&self) -> &Keyring {
-        &self.link.egress.sealer.keyring
+        &self.cx.sealer.keyring
     }
 
     /// Call when a datagram for one neighbour had to go to all, at so many `addresses`.
     pub fn note_sent_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
-        self.link.egress.went_to_everyone(now, len, addresses);
+        self.interface.egress.went_to_everyone(now, len, addresses);
     }
 
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
-        self.review_at = self.link.now + timers::REVIEW_INTERVAL;
+        self.review_at = self.cx.now + timers::REVIEW_INTERVAL;
         self.retry_removals();
         self.clear_leftovers();
         self.review_saves();
         self.review_second();
         self.review_spares();
-        self.gossip.try_to_wake(&self.link, &self.ledgers);
+        self.gossip.try_to_wake(&self.cx, &self.interface, &self.ledgers);
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;
         // A release on its way in may need as an ingredient what would now be cleared away.
-        let publishing = self.link.id.is_shore() && self.is_publishing();
+        let publishing = self.cx.id.is_shore() && self.is_publishing();
         if self.saves.has_first_saves() {
             self.fall_back_if_need_be();
         } else if !publishing {
@@ -431,12 +449,15 @@ impl Node {
     }
 
     fn review_health(&mut self) {
-        self.router.relay.review(&mut self.link);
-        if self.link.id.is_shore() {
-            let has_neighbours = self.link.neighbours.count() > 0 || self.has_gateway;
-            self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });
+        self.router.relay.review(&mut self.cx, &self.interface);
+        if self.cx.id.is_shore() {
+            let has_neighbours = self.interface.neighbours.count() > 0 || self.has_gateway;
+            self.out.notice(Notice::Reviewed {
+                has_neighbours,
+                in_doubt: self.gossip.in_doubt(&self.cx, &self.interface),
+            });
         }
         self.review_reports();
-        self.log_sender.review(&self.link, &mut self.out, &self.router);
+        self.log_sender.review(&self.cx, &self.interface, &mut self.out, &self.router);
     }
 }

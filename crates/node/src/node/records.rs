@@ -17,7 +17,7 @@ use crate::{
 impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
     pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
-        self.link.now = now;
+        self.cx.now = now;
         if self.leftovers.lacks_the_start_of(&bundle) {
             return self.refuse("the start of its delta has been cleared away meanwhile; try again".into());
         }
@@ -57,7 +57,7 @@ impl Node {
     fn check_base(&self, ledger: &Ledger, base: &Release) -> Result<(), LedgerError> {
         let is_kept = |base: &Release| base.is_factory() || self.has_at_hand(base);
         match ledger.releases().len() {
-            _ if !self.link.id.is_shore() => Ok(()),
+            _ if !self.cx.id.is_shore() => Ok(()),
             so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
             _ => {
@@ -97,12 +97,12 @@ impl Node {
             held.push(Submission { ticket, records: new, delta });
             return self.out.notice(Notice::Held(ticket));
         }
-        let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
+        let mut save = Save::new(self.cx.now, urgency, new.iter().cloned().map(Into::into).collect());
         save.known = known;
         save.ticket = Some(ticket);
         save.delta = delta;
         // A boat's disk may hang, and the time for a revert runs from now.
-        if !self.link.id.is_shore() {
+        if !self.cx.id.is_shore() {
             save.news = new.iter().filter(|it| is_urgent(it) && self.admit(it)).cloned().collect();
         }
         self.saves.push(save);
@@ -122,7 +122,7 @@ impl Node {
             if needs_note && !self.saves.will_bring(&record) {
                 self.out.notice(Notice::Saving(vec![record.clone()], None));
             }
-            let mut save = Save::new(self.link.now, urgency, vec![record.clone().into()]);
+            let mut save = Save::new(self.cx.now, urgency, vec![record.clone().into()]);
             save.news.push(record);
             self.saves.push(save);
         }
@@ -153,12 +153,12 @@ impl Node {
             self.lapsed.extend(before);
             self.rekey();
             if let Content::Amendment(_) = record.content {
-                self.link.egress.prover.forget_keys();
+                self.cx.prover.forget_keys();
             }
-            self.gossip.learnt(&mut self.link, &self.ledgers, record);
+            self.gossip.learnt(&mut self.cx, &mut self.interface, &self.ledgers, record);
             self.tell_tracks(record, forbids_more);
             if record.content.release().is_some() {
-                self.link.gained_at = Some(self.link.now);
+                self.cx.gained_at = Some(self.cx.now);
             }
         }
         new
@@ -172,7 +172,7 @@ impl Node {
         self.with_each_track(|track, shared| {
             if record.content.track().is_none_or(|name| name == track.name) {
                 if forbids_more {
-                    track.suspect(shared.link.now, shared.ledger);
+                    track.suspect(shared.cx.now, shared.ledger);
                 }
                 track.handle_record(shared, record);
             }
@@ -181,9 +181,9 @@ impl Node {
 
     pub(super) fn rekey(&mut self) {
         let before = self.keyring().generation();
-        self.link.egress.sealer.keyring.follow(self.ledgers.trust(), self.link.id, &self.key);
+        self.cx.sealer.keyring.follow(self.ledgers.trust(), self.cx.id, &self.key);
         if self.keyring().generation() != before {
-            self.link.neighbours.rekeyed();
+            self.interface.neighbours.rekeyed();
         }
     }
 
@@ -201,7 +201,7 @@ impl Node {
             let (track, before) = (TrackName::DEFAULT, Version::FACTORY);
             self.out.job(Job::Forget(Past { track, records, before, kept: Vec::new() }));
         }
-        for track in self.tracks.iter_mut().filter(|_| !self.link.id.is_shore()) {
+        for track in self.tracks.iter_mut().filter(|_| !self.cx.id.is_shore()) {
             let (installed, ledger) = (track.installed(), self.ledgers.of_mut(track.name));
             if installed.is_clearing() || ledger.window_start() == Version::FACTORY {
                 continue;
@@ -225,12 +225,12 @@ impl Node {
         if let Err(error) = result {
             self.out.disk_error(&error);
             self.unremoved.push((release, part));
-            self.removal_retry_at = self.link.now + timers::REMOVAL_RETRY;
+            self.removal_retry_at = self.cx.now + timers::REMOVAL_RETRY;
         }
     }
 
     pub(super) fn retry_removals(&mut self) {
-        if self.link.now < self.removal_retry_at {
+        if self.cx.now < self.removal_retry_at {
             return;
         }
         // The release may be wanted again by now. So it is only counted as begun, and the review clears it away if it

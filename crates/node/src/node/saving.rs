@@ -14,13 +14,13 @@ use crate::{
 
 impl Node {
     pub(super) fn handle_saved(&mut self, result: Result<(), JobError>) {
-        self.saves.handle_done(self.link.now, result.inspect_err(|error| self.out.disk_error(error)));
+        self.saves.handle_done(self.cx.now, result.inspect_err(|error| self.out.disk_error(error)));
     }
 
     /// Takes each save as far as the disks, and the time that it has waited, allow.
     pub(super) fn review_saves(&mut self) {
-        self.submissions.refuse_overdue(self.link.now, &mut self.out);
-        for (mut save, is_due) in self.saves.take(self.link.now) {
+        self.submissions.refuse_overdue(self.cx.now, &mut self.out);
+        for (mut save, is_due) in self.saves.take(self.cx.now) {
             if is_due {
                 save.effect = Effect::Accepted;
                 self.keep_together_in_second(save.records(), save.notes());
@@ -34,9 +34,9 @@ impl Node {
                 self.put_in_force(&mut save);
             }
             // Shore's records are out at sea from now on, whether or not its disk ever answers.
-            let is_out = self.link.id.is_shore() && save.is_in_force();
+            let is_out = self.cx.id.is_shore() && save.is_in_force();
             if !save.announced && (save.has_ended() || is_out) {
-                save.news.iter().for_each(|record| announce(&mut self.out, self.link.id, record));
+                save.news.iter().for_each(|record| announce(&mut self.out, self.cx.id, record));
                 save.announced = true;
             }
             if let Some((ticket, result)) = save.ticket.and_then(|it| Some((it, self.outcome(&save)?))) {
@@ -50,7 +50,7 @@ impl Node {
     }
 
     fn put_in_force(&mut self, save: &mut Save) {
-        save.effect = Effect::InForce { since: self.link.now };
+        save.effect = Effect::InForce { since: self.cx.now };
         let news: Vec<_> = save.records().filter(|record| self.admit(record)).cloned().collect();
         save.news.extend(news);
         if let Some(release) = &save.delta {
@@ -74,7 +74,7 @@ impl Node {
             ))));
         }
         let Effect::InForce { since } = save.effect else { return None };
-        let silence = (self.link.now - since >= timers::SYNC_TIMEOUT).then(|| Err(SILENT.into()));
+        let silence = (self.cx.now - since >= timers::SYNC_TIMEOUT).then(|| Err(SILENT.into()));
         let data = match &save.write {
             WriteState::Synced => Ok(()),
             WriteState::Failed(error) => Err(error.clone()),
@@ -94,9 +94,9 @@ impl Node {
     /// sound, live model gets one.
     pub(super) fn fall_back_if_need_be(&mut self) {
         let in_need = self.tracks_with_ledgers().filter(|(track, ledger)| track.needs_a_fallback(ledger));
-        let in_need = in_need.filter(|_| !self.link.id.is_shore()).map(|(track, _)| track.name);
+        let in_need = in_need.filter(|_| !self.cx.id.is_shore()).map(|(track, _)| track.name);
         for track in Vec::from_iter(in_need) {
-            match self.head_start(track).filter(|&at| self.link.now < at) {
+            match self.head_start(track).filter(|&at| self.cx.now < at) {
                 Some(at) => self.review_at = self.review_at.min(at),
                 None => self.with_track(track, Track::fall_back),
             }

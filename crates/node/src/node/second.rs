@@ -132,7 +132,7 @@ impl Node {
     /// Tries a place that has failed again at once, so that an order is not answered with an old error.
     pub(super) fn retry_second(&mut self) {
         if self.second.error.is_some() {
-            self.second.check_at = self.link.now;
+            self.second.check_at = self.cx.now;
             self.review_second();
         }
     }
@@ -152,7 +152,7 @@ impl Node {
         for entry in entries {
             if !self.second.holds.contains(&entry) {
                 self.with_each_track(|track, shared| {
-                    track.recall_hold(shared.link.now, shared.link.id, shared.ledger, &entry)
+                    track.recall_hold(shared.cx.now, shared.cx.id, shared.ledger, &entry)
                 });
                 self.second.holds.push(entry);
             }
@@ -160,7 +160,7 @@ impl Node {
     }
 
     fn keep_holds(&mut self) {
-        let wanted = Vec::from_iter(self.tracks.iter().flat_map(|track| track.holds_to_keep(self.link.id)));
+        let wanted = Vec::from_iter(self.tracks.iter().flat_map(|track| track.holds_to_keep(self.cx.id)));
         let second = &mut self.second;
         if wanted != second.holds {
             let mut spent = mem::replace(&mut second.holds, wanted.clone());
@@ -173,12 +173,12 @@ impl Node {
     }
 
     pub(super) fn review_second(&mut self) {
-        let is_awaited = self.link.now < self.second.awaited_until && !self.link.id.is_shore();
+        let is_awaited = self.cx.now < self.second.awaited_until && !self.cx.id.is_shore();
         self.gossip.waking.awaits_a_place = is_awaited;
         if self.second.exists && !is_awaited {
             self.keep_holds();
         }
-        let (now, second) = (self.link.now, &mut self.second);
+        let (now, second) = (self.cx.now, &mut self.second);
         let has_news = !second.waiting.add.is_empty() || !second.waiting.remove.is_empty();
         match &second.saving {
             Some((_, since)) if now - *since >= timers::SECOND_PLACE_TIMEOUT => {
@@ -200,11 +200,11 @@ impl Node {
         let second = &mut self.second;
         second.was_read |= was_read;
         if was_read {
-            second.awaited_until = self.link.now;
+            second.awaited_until = self.cx.now;
         }
         second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
         second.unsynced.retain(|entry| !entry.is_of_a_hold());
-        second.check_at = self.link.now
+        second.check_at = self.cx.now
             + if result.is_ok() { timers::SECOND_PLACE_INTERVAL } else { timers::SECOND_PLACE_RETRY };
         if matches!(result, Ok(()) | Err(JobError::OnlyAdded(_))) {
             second.synced.extend(second.unsynced.drain(..));
@@ -220,7 +220,7 @@ impl Node {
     /// Takes what the second place held at the start, if it was too slow to answer then. The first save finds the same
     /// entries, but reports them only once it has written, which a slow place may never do.
     pub fn handle_remembered(&mut self, now: Time, remembered: Remembered) {
-        self.link.now = now;
+        self.cx.now = now;
         let (was_read, was_blank) = (!remembered.is_unread, remembered.is_blank());
         let is_foreign = remembered.is_foreign(self.ledgers.trust());
         let found = if is_foreign { Vec::new() } else { self.merge(remembered.entries) };
@@ -247,7 +247,7 @@ impl Node {
             self.take_in(record, false);
         }
         self.recall_holds(holds);
-        for summary in summaries.iter().filter(|_| !self.link.id.is_shore()) {
+        for summary in summaries.iter().filter(|_| !self.cx.id.is_shore()) {
             Summary::verify(summary, self.ledgers.trust()).into_iter().for_each(|it| self.ledgers.heed(it));
         }
         records

@@ -62,7 +62,7 @@ impl Node {
             self.tracks_with_ledgers().flat_map(|(track, ledger)| track.models_to_restore(ledger));
         let tried = [Outcome::Restored, Outcome::NotRestored];
         lacking
-            .find(|it| !self.spares.models.rests_after(self.link.now, it, tried))
+            .find(|it| !self.spares.models.rests_after(self.cx.now, it, tried))
             .cloned()
             .map(Job::RestoreModel)
     }
@@ -73,7 +73,7 @@ impl Node {
             let mut at_hand = track.models_to_spare(ledger);
             at_hand.retain(|model| self.has_at_hand(model));
             let mut built = at_hand.iter().copied().filter(|model| track.installed().has(model));
-            let release = built.find(|model| !checks.rests_after(self.link.now, model, tried))?;
+            let release = built.find(|model| !checks.rests_after(self.cx.now, model, tried))?;
             Some(Job::SpareModel(SpareModel {
                 release: release.clone(),
                 first_block: if let Some(Outcome::CopiedUpTo(next)) = checks.outcome(release) {
@@ -99,13 +99,13 @@ impl Node {
     pub(super) fn handle_model_restored(&mut self, model: &Release, result: Result<(), JobError>) {
         if result.is_ok() {
             self.with_track(model.track(), |track, shared| track.handle_restored(shared, model));
-            self.review_at = self.link.now;
+            self.review_at = self.cx.now;
         }
         self.end_job_on(model, if result.is_ok() { Outcome::Restored } else { Outcome::NotRestored });
     }
 
     fn end_job_on(&mut self, model: &Release, outcome: Outcome) {
-        self.spares.models.note(self.link.now, model, outcome);
+        self.spares.models.note(self.cx.now, model, outcome);
         self.spares.is_busy = false;
         self.review_spares();
     }

@@ -68,7 +68,7 @@ impl Node {
         }
         let spares = &mut self.spares;
         spares.archived.extend(notes);
-        spares.audit_at = spares.audit_at.map(|_| self.link.now);
+        spares.audit_at = spares.audit_at.map(|_| self.cx.now);
         let excess = spares.archived.len().saturating_sub(MOST_ARCHIVED);
         spares.covered = spares.covered.saturating_sub(excess);
         let spent = spares.archived.drain(..excess).collect();
@@ -81,7 +81,7 @@ impl Node {
             !self.is_whole(release) && self.spares.checks.get(&release.id()).is_none_or(|it| it.was_whole)
         };
         self.second.takes_spares()
-            && self.link.now - self.spares.started < timers::SPARE_RESTORE_TIMEOUT
+            && self.cx.now - self.spares.started < timers::SPARE_RESTORE_TIMEOUT
             && (self.spares.audit_at.is_none() || self.spared().iter().any(is_unasked))
     }
 
@@ -98,9 +98,7 @@ impl Node {
         match (check, &self.second.error) {
             (Some(check), _) if has_manifest => Some(check.error.clone().map_or(Ok(()), Err)),
             (_, Some(error)) if !has_manifest => Some(Err(error.clone())),
-            _ => {
-                (self.link.now - since >= timeout.min(timers::DELTA_SAVE_TIMEOUT)).then(|| Err(SILENT.into()))
-            }
+            _ => (self.cx.now - since >= timeout.min(timers::DELTA_SAVE_TIMEOUT)).then(|| Err(SILENT.into())),
         }
     }
 
@@ -118,7 +116,7 @@ impl Node {
         if !self.second.takes_spares() || !self.second.was_read || self.spares.is_busy {
             return;
         }
-        let job = if self.spares.audit_at.is_none_or(|at| self.link.now >= at) {
+        let job = if self.spares.audit_at.is_none_or(|at| self.cx.now >= at) {
             self.spares.audit_at = self.spares.audit_at.map(|_| Time::NEVER);
             self.spares.covered = self.spares.archived.len();
             Job::SpareAudit(self.retention.audit_volumes.get())
@@ -145,7 +143,7 @@ impl Node {
         let spared = self.spared();
         let is_due = |release: &&&Release| {
             let check = self.spares.checks.get(&release.id());
-            check.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
+            check.is_none_or(|it| it.was_whole != self.is_whole(release) || self.cx.now >= it.again_at)
         };
         let due = spared.iter().filter(is_due).filter(|release| !self.table.is_removing(release));
         let release = *due.min_by_key(|release| self.is_whole(release))?;
@@ -177,7 +175,7 @@ impl Node {
 
     pub(super) fn handle_audit_spared(&mut self, result: Result<(), JobError>) {
         let spares = &mut self.spares;
-        let again_at = self.link.now + timers::SPARE_CHECK_INTERVAL;
+        let again_at = self.cx.now + timers::SPARE_CHECK_INTERVAL;
         spares.is_busy = false;
         spares.audit_at = Some(spares.audit_at.map_or(again_at, |at| at.min(again_at)));
         if result.is_ok() {
@@ -194,7 +192,7 @@ impl Node {
         result: Result<(), JobError>,
     ) {
         let is_newest = self.spared().into_iter().find(|it| it.track() == release.track()) == Some(&release);
-        let Self { link, out, table, spares, .. } = self;
+        let Self { cx, out, table, spares, .. } = self;
         let last = spares.checks.remove(&release.id());
         if spared.was_absent && last.as_ref().is_some_and(|it| it.error.is_none()) {
             spares.checks.clear();
@@ -221,12 +219,12 @@ impl Node {
         let error = result.err().map(|error| error.to_string());
         spares.checks.insert(
             release.id(),
-            SpareCheck { track: release.track(), was_whole, error, wait, again_at: link.now + wait },
+            SpareCheck { track: release.track(), was_whole, error, wait, again_at: cx.now + wait },
         );
         spares.is_busy = false;
         spares.at_work_on = None;
         if self.saves.queue.iter().any(|save| save.ticket.is_some()) {
-            self.review_at = self.link.now;
+            self.review_at = self.cx.now;
         }
         self.review_spares();
     }

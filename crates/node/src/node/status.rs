@@ -90,7 +90,7 @@ impl Node {
     /// How many neighbours last said that they have the same records as this station.
     pub fn neighbours_in_step(&self) -> usize {
         let digest = self.ledgers.digest().0;
-        self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
+        self.interface.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
     }
 
     fn peers_in_step(&self) -> usize {
@@ -104,28 +104,28 @@ impl Node {
             (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
         };
         Status {
-            id: self.link.id,
+            id: self.cx.id,
             track: name,
             track_names: self.ledgers.iter().map(|ledger| ledger.track()).collect(),
-            only_relays: !self.link.id.is_shore() && !trust.is_run_by(name, self.link.id),
-            labels: trust.labels_of(self.link.id).into_iter().cloned().collect(),
-            running: track.running(self.link.now),
-            controls_detector: Some(!self.link.id.is_shore() && !track.lacks_activate()),
+            only_relays: !self.cx.id.is_shore() && !trust.is_run_by(name, self.cx.id),
+            labels: trust.labels_of(self.cx.id).into_iter().cloned().collect(),
+            running: track.running(self.cx.now),
+            controls_detector: Some(!self.cx.id.is_shore() && !track.lacks_activate()),
             current: track.current(),
             loading: Some(track.is_loading()),
             stop: track.stop(),
-            awake: self.gossip.awake() && self.gossip.is_sure(&self.link, track.installed()),
+            awake: self.gossip.awake() && self.gossip.is_sure(&self.cx, track.installed()),
             second_place_error: self.second.error.clone(),
-            neighbours: self.link.neighbours.count() as u32,
-            boats_in_range: self.link.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
+            neighbours: self.interface.neighbours.count() as u32,
+            boats_in_range: self.interface.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
             neighbours_in_step: (self.neighbours_in_step() + self.peers_in_step()) as u32,
-            position: self.link.position().map(|position| position.coordinates()),
+            position: self.cx.position().map(|position| position.coordinates()),
             records: self.ledgers.records().count(),
             amendments: trust.changes().count(),
             epoch: trust.epoch(),
             shut_out: self.keyring().generation() < trust.generation()
-                && trust.shuts_out(self.link.id, &self.key),
-            held_for_s: track.held_for(self.link.now).as_secs_f64().ceil() as u64,
+                && trust.shuts_out(self.cx.id, &self.key),
+            held_for_s: track.held_for(self.cx.now).as_secs_f64().ceil() as u64,
             transfer: self.transfer.counters.iter().map(counter).collect(),
             releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
         }
@@ -146,7 +146,7 @@ impl Node {
             spared: spare == Some(Ok(())) && self.has_manifest_in_second(release),
             spare_error: spare.and_then(Result::err),
             staged_percent: ledger.staged_percent(release),
-            allowed: ledger.allows(release, self.link.id),
+            allowed: ledger.allows(release, self.cx.id),
             rolled_back: ledger.is_rolled_back(release),
             built: installed.has(release),
             damaged: installed.is_damaged(release),

@@ -24,12 +24,12 @@ impl Node {
         let signed = summary.signed().clone();
         if forbids.is_empty() {
             self.ledgers.of_mut(track).pass_on(summary);
-        } else if self.link.id.is_shore() {
+        } else if self.cx.id.is_shore() {
             return self.ledgers.of_mut(track).await_rollbacks_of(summary);
         } else {
             self.ledgers.heed(summary);
             self.keep_summary_in_second(signed.clone());
-            self.review_at = self.link.now;
+            self.review_at = self.cx.now;
         }
         self.out.job(Job::SaveSummary { track, signed, forbids });
     }
@@ -37,7 +37,7 @@ impl Node {
     /// Takes the [rollback that was due](crate::Ledger::rollback_due) as one that was heard, since no order here made it.
     pub fn record_summarys_rollback(&mut self, rollback: Verified<Record>) {
         self.hear(rollback);
-        self.review_at = self.link.now;
+        self.review_at = self.cx.now;
     }
 
     pub(super) fn handle_summary_saved(

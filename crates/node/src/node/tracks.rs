@@ -26,21 +26,21 @@ impl Node {
 
     /// A detector command has ended. With none configured, give [`Answer::unset`] at once.
     pub fn handle_detector(&mut self, now: Time, track: TrackName, hook: Hook, answer: Answer) {
-        self.link.now = now;
+        self.cx.now = now;
         self.with_track(track, |track, shared| track.handle_detector(shared, hook, answer));
         self.review();
     }
 
     /// The `health` command has ended, with the metrics that it gave: none if it failed or hung.
     pub fn handle_sample(&mut self, now: Time, track: TrackName, metrics: &[(&str, f64)]) {
-        self.link.now = now;
+        self.cx.now = now;
         self.with_track(track, |track, shared| track.handle_sample(shared, Some(metrics)));
         self.review();
     }
 
     /// The names of the metrics that the stages want from `health`, while it runs on this version.
     pub fn wanted_metrics(&self, track: TrackName, version: Version) -> Vec<&str> {
-        wanted_metrics(self.ledger_of(track), self.link.id, version)
+        wanted_metrics(self.ledger_of(track), self.cx.id, version)
     }
 
     /// The `health` command could not be run. That says nothing of the version, but the command may have gone with its
@@ -52,7 +52,7 @@ impl Node {
 
     /// No sample was taken. That is no score, and no failure.
     pub fn handle_no_sample(&mut self, now: Time, track: TrackName) {
-        self.link.now = now;
+        self.cx.now = now;
         self.with_track(track, |track, shared| track.handle_sample(shared, None));
         self.review();
     }
@@ -96,30 +96,30 @@ impl Node {
     /// Call if the boat has ever given the track's detector a model. It then obeys the track's rollbacks, whatever its
     /// labels and its data folder say.
     pub fn mind(&mut self, track: TrackName) {
-        self.with_track(track, |track, shared| track.mind(shared.link.now, shared.ledger));
+        self.with_track(track, |track, shared| track.mind(shared.cx.now, shared.ledger));
     }
 
     /// Keeps the track from moving forward for this long, in place of any earlier hold. A rollback is not held. The
     /// hold comes too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, track: TrackName, lease: Duration) -> Result<(), Version> {
-        self.link.now = now;
+        self.cx.now = now;
         self.with_track(track, |track, shared| track.hold(now, shared.out, shared.ledger, lease))
     }
 
     /// What the driver must save with a hold that has just been granted.
     pub fn hold_began_on(&self, track: TrackName) -> Option<Version> {
-        self.track(track).hold_began_on(self.link.now)
+        self.track(track).hold_began_on(self.cx.now)
     }
 
     /// Takes up a hold that an earlier run granted. Call this as soon as the track is known.
     pub fn resume_hold(&mut self, track: TrackName, hold: CrewsHold) {
-        self.with_track(track, |track, shared| track.resume_hold(shared.link.now, hold));
+        self.with_track(track, |track, shared| track.resume_hold(shared.cx.now, hold));
     }
 
     /// How long the track's detector has been owed a `stop` for a rolled-back version that it may have. The driver
     /// notes when that began, so that a restart does not put off the `stop`.
     pub fn suspicion(&self, track: TrackName) -> Option<Duration> {
-        self.track(track).suspicion(self.link.now)
+        self.track(track).suspicion(self.cx.now)
     }
 
     /// Takes off the time until `stop` what earlier runs of the daemon have `spent` of it.
@@ -147,11 +147,11 @@ impl Node {
         name: TrackName,
         act: impl FnOnce(&mut Track, &mut Shared) -> T,
     ) -> T {
-        let Self { tracks, link, out, ledgers, gossip, table, router, .. } = self;
+        let Self { tracks, cx, interface, out, ledgers, gossip, table, router, .. } = self;
         let track = tracks.iter_mut().find(|track| track.name == name).expect(UNKNOWN);
         let ledger = ledgers.of(name).expect(UNKNOWN);
         out.on_track(name, |out| {
-            act(track, &mut Shared { link, out, ledgers, ledger, gossip, table, router })
+            act(track, &mut Shared { cx, interface, out, ledgers, ledger, gossip, table, router })
         })
     }
 }
@@ -169,15 +169,16 @@ impl Node {
 
     /// Begins a track, at the start or when its declaration is heard.
     pub(super) fn add_track(&mut self, contents: &Contents) {
-        let (name, link, out) = (contents.factory.track(), &self.link, &mut self.out);
+        let (name, cx, interface, out) = (contents.factory.track(), &self.cx, &self.interface, &mut self.out);
         let ledger = self.ledgers.of(name).expect("a track's ledger comes first");
-        let reporter = (!link.id.is_shore())
-            .then(|| Reporter::new(link.now, self.boot as u16, self.key.clone(), self.licence.clone()));
+        let reporter = (!cx.id.is_shore())
+            .then(|| Reporter::new(cx.now, self.boot as u16, self.key.clone(), self.licence.clone()));
         let (retention, sample_every) = (self.retention, self.sample_every.get(&name).copied());
-        let mut track = out
-            .on_track(name, |out| Track::new(link, out, ledger, contents, retention, sample_every, reporter));
+        let mut track = out.on_track(name, |out| {
+            Track::new(cx, interface, out, ledger, contents, (retention, sample_every), reporter)
+        });
         if self.is_ending {
-            track.end(link.now);
+            track.end(cx.now);
         }
         self.tracks.reserve_exact(1);
         self.tracks.push(track);
@@ -185,21 +186,21 @@ impl Node {
 
     /// Has each track plan its versions, and the transfer fetch what those plans need.
     pub(super) fn review_versions(&mut self) {
-        let Self { tracks, link, out, ledgers, gossip, table, router, transfer, .. } = self;
+        let Self { tracks, cx, interface, out, ledgers, gossip, table, router, transfer, .. } = self;
         let (ledgers, model_cost) = (&*ledgers, transfer.strategy.model_cost());
         let ledger_of = |track: &Track| ledgers.of(track.name).expect(UNKNOWN);
         let review = |track: &mut Track| {
             let ledger = ledger_of(track);
             out.on_track(track.name, |out| {
                 track.review_versions(
-                    &mut Shared { link, out, ledgers, ledger, gossip, table, router },
+                    &mut Shared { cx, interface, out, ledgers, ledger, gossip, table, router },
                     model_cost,
                 )
             })
         };
         let Demand { wants, mut on_disk } = Demand::merge(tracks.iter_mut().map(review).collect());
         on_disk.extend(&self.spares.at_work_on);
-        if link.now < self.submissions.open_until && !link.id.is_shore() {
+        if cx.now < self.submissions.open_until && !cx.id.is_shore() {
             // A bundle's old deltas come one by one, and lead nowhere until the last is here.
             for track in tracks.iter() {
                 let lacking = ledger_of(track).in_demand(Retention::SHORE.shelved).into_iter();
@@ -207,9 +208,10 @@ impl Node {
             }
         }
         let models: Vec<_> = tracks.iter().flat_map(|it| it.installed().servable(ledger_of(it))).collect();
-        table.arrange(link, out, wants, &on_disk, &models, gossip.awake());
+        table.arrange(cx, out, wants, &on_disk, &models, gossip.awake());
+        table.ask_for_vouchers(cx, interface);
         transfer.cache.keep_only(|stream| table.is_owned(stream));
-        transfer.handle(link, out, table, Input::Changed);
+        transfer.handle(cx, interface, out, table, Input::Changed);
         self.with_each_track(Track::scrub);
     }
 

@@ -10,7 +10,8 @@ use super::timers::{
     TIMEOUT_PER_HOP, URGENT_TIMEOUT, URGENT_TIMEOUT_WHILE_BUSY,
 };
 use crate::{
-    link::Link,
+    air::Interface,
+    context::Context,
     routing::{is_busy, is_downloading},
     wire::Priority,
 };
@@ -39,40 +40,47 @@ impl FloodTimer {
     }
 
     /// Whether to flood now. Other boats would pass on only one flooded report for each missing-report list.
-    pub fn runs_out(&mut self, link: &Link, priority: Priority, state: &State, last_page: Page) -> bool {
+    pub fn runs_out(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        priority: Priority,
+        state: &State,
+        last_page: Page,
+    ) -> bool {
         let Some((stamp, since)) = &mut self.unheard else { return false };
         // Shore polls a boat that it has awaited for a while. The shorter wait is for the answer, which leaves only now.
         if priority == Priority::Urgent && !std::mem::replace(&mut self.was_urgent, true) {
-            *since = link.now;
+            *since = cx.now;
         }
         let base = match priority {
-            Priority::Alarm | Priority::Urgent if is_busy(link) => URGENT_TIMEOUT_WHILE_BUSY,
+            Priority::Alarm | Priority::Urgent if is_busy(cx, interface) => URGENT_TIMEOUT_WHILE_BUSY,
             Priority::Alarm | Priority::Urgent => URGENT_TIMEOUT,
             // The air is better spent on the download.
-            _ if is_downloading(link) && state.waiting == Some(Waiting::Downloading) => {
-                *since = link.now;
+            _ if is_downloading(cx, interface) && state.waiting == Some(Waiting::Downloading) => {
+                *since = cx.now;
                 return false;
             }
-            _ if is_busy(link) => ROUTINE_TIMEOUT_WHILE_BUSY,
+            _ if is_busy(cx, interface) => ROUTINE_TIMEOUT_WHILE_BUSY,
             _ => ROUTINE_TIMEOUT,
         };
         let (on_its_way, in_a_queue) = match priority {
             Priority::Alarm => (Duration::ZERO, Duration::ZERO),
-            Priority::Urgent => (time_to_shore(link), Duration::ZERO),
-            _ => (time_to_shore(link), TIMEOUT_PER_AWAITED_BOAT * self.awaited),
+            Priority::Urgent => (time_to_shore(interface), Duration::ZERO),
+            _ => (time_to_shore(interface), TIMEOUT_PER_AWAITED_BOAT * self.awaited),
         };
         let timeout = base.max(on_its_way) + in_a_queue + TIMEOUT_PER_EXTRA_PAGE * last_page.number().into();
-        let runs_out = link.now - *since >= timeout && *stamp != self.flooded_under;
+        let runs_out = cx.now - *since >= timeout && *stamp != self.flooded_under;
         if runs_out {
             self.flooded_under = *stamp;
-            *since = link.now;
+            *since = cx.now;
         }
         runs_out
     }
 }
 
 /// The time that a routine report takes from here to shore. With no way there, none is under way.
-fn time_to_shore(link: &Link) -> Duration {
-    let hops = link.neighbours.hops();
+fn time_to_shore(interface: &Interface) -> Duration {
+    let hops = interface.neighbours.hops();
     if hops < UNREACHABLE { TIMEOUT_PER_HOP * hops.into() } else { Duration::ZERO }
 }

@@ -18,10 +18,11 @@ use super::{
     turns::Turns,
 };
 use crate::{
+    air::Interface,
     chunks::ChunkTable,
+    context::Context,
     install::{Activator, Installed},
     ledger::Ledger,
-    link::Link,
     output::{Event, Outputs},
 };
 
@@ -51,18 +52,18 @@ pub(crate) struct Monitor {
 
 impl Monitor {
     pub fn new(
-        link: &Link,
+        cx: &Context,
         sample_every: Option<Duration>,
         ledger: &Ledger,
         contents: &Contents,
         installed: &mut Installed,
     ) -> Self {
-        let (now, saved) = (link.now, Saved::open(contents, ledger, installed));
+        let (now, saved) = (cx.now, Saved::open(contents, ledger, installed));
         let has_crashed = saved.is_running && !contents.is_planned_start;
         let mut monitor = Self {
-            boat: link.id,
+            boat: cx.id,
             sampler: Sampler::new(now, sample_every),
-            logbook: Logbook::new(now, link.id, sample_every, saved.logbook.clone()),
+            logbook: Logbook::new(now, cx.id, sample_every, saved.logbook.clone()),
             step_back: StepBack::new(now, sample_every, saved.trials.clone()),
             turns: Turns::new(now, saved.waited.clone()),
             followed: Vec::new(),
@@ -137,8 +138,8 @@ impl Monitor {
     }
 
     /// Follows what the detector runs, takes a sample if one is due, and saves what has changed.
-    pub fn review(&mut self, link: &Link, out: &mut Outputs, activator: &Activator) {
-        let (now, running) = (link.now, activator.running().map(|release| release.version));
+    pub fn review(&mut self, cx: &Context, interface: &Interface, out: &mut Outputs, activator: &Activator) {
+        let (now, running) = (cx.now, activator.running().map(|release| release.version));
         if let Some(version) = running.filter(|_| running != self.loaded) {
             self.logbook.note_load(now, version.0.into());
             self.step_back.note_load(now, version.0);
@@ -153,7 +154,7 @@ impl Monitor {
             self.step_back.note_no_way_back(now, version);
         }
         self.log_stepping_back(out);
-        self.listen_for_mates(link);
+        self.listen_for_mates(cx, interface);
         self.sampler.poll(now, out, activator, &self.logbook);
         self.save(now, out);
     }
@@ -171,15 +172,15 @@ impl Monitor {
         }
     }
 
-    fn listen_for_mates(&mut self, link: &Link) {
+    fn listen_for_mates(&mut self, cx: &Context, interface: &Interface) {
         for &mate in self.logbook.group_mates() {
             // It takes a while to become a mate that can be missed, and then any frame shows that it is still there.
             let is_known = self.mates_heard.contains(mate);
-            if let Some(neighbour) = link.neighbours.get(mate).filter(|it| is_known || it.has_stayed()) {
+            if let Some(neighbour) = interface.neighbours.get(mate).filter(|it| is_known || it.has_stayed()) {
                 self.mates_heard.insert(mate, neighbour.heard_at);
             }
         }
-        self.logbook.look_around(link.now, |mate| self.mates_heard.get(mate).copied());
+        self.logbook.look_around(cx.now, |mate| self.mates_heard.get(mate).copied());
     }
 
     /// Whether `health` is running only to see that the detector lives through a `check`.
@@ -191,21 +192,21 @@ impl Monitor {
     /// `may_leave` says whether the boat is free to step back.
     pub fn handle_sample(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
         activator: &Activator,
         metrics: Option<&[(&str, f64)]>,
         may_leave: bool,
     ) {
         let values = metrics.unwrap_or_default();
-        if !self.sampler.finish(link.now, activator, values) {
+        if !self.sampler.finish(cx.now, activator, values) {
             return;
         }
         match metrics {
             None => return,
-            Some([]) => self.logbook.note_failed_sample(link.now),
-            Some(values) => self.logbook.note_sample(link.now, values),
+            Some([]) => self.logbook.note_failed_sample(cx.now),
+            Some(values) => self.logbook.note_sample(cx.now, values),
         }
-        self.step_back.note_sample(link.now, values, may_leave, &mut link.rng);
+        self.step_back.note_sample(cx.now, values, may_leave, &mut cx.rng);
     }
 
     /// `last_ran` is the version that the boat would start on.

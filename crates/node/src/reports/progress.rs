@@ -7,7 +7,7 @@ use driftnet_base::{RadioKind, Rng, Time};
 use driftnet_release::{BoatId, State, Version};
 
 use super::timers::MIN_PROGRESS_INTERVAL;
-use crate::link::Link;
+use crate::{air::Interface, context::Context};
 
 /// The percentages of the delta at which a boat reports. They are close together at first, so that there is a forecast
 /// early.
@@ -26,13 +26,18 @@ pub(super) struct DownloadProgress {
 
 impl DownloadProgress {
     /// Returns whether a progress report is due.
-    pub fn follow(&mut self, link: &Link, &State { newest, held_percent, .. }: &State) -> bool {
+    pub fn follow(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        &State { newest, held_percent, .. }: &State,
+    ) -> bool {
         if self.version != Some(newest) || held_percent < self.held_percent {
             *self = Self {
                 version: Some(newest),
                 held_percent,
-                began_at: link.now,
-                gained_at: link.now,
+                began_at: cx.now,
+                gained_at: cx.now,
                 marked_at: None,
             };
         }
@@ -40,17 +45,17 @@ impl DownloadProgress {
             return false;
         }
         let gained = self.held_percent + 1..=held_percent;
-        (self.held_percent, self.gained_at) = (held_percent, link.now);
-        let marked_at = *self.marked_at.get_or_insert(link.now);
+        (self.held_percent, self.gained_at) = (held_percent, cx.now);
+        let marked_at = *self.marked_at.get_or_insert(cx.now);
         // On links a nearly deaf boat can take most of the delivery to go from one mark to the next. So it also reports
         // once the download has gone on for half as long again.
-        let is_stale = link.now - marked_at > MIN_PROGRESS_INTERVAL.max((marked_at - self.began_at) / 2);
-        let is_due =
-            MARKS.iter().any(|mark| gained.contains(mark)) || is_stale && link.radio.kind == RadioKind::Links;
+        let is_stale = cx.now - marked_at > MIN_PROGRESS_INTERVAL.max((marked_at - self.began_at) / 2);
+        let is_due = MARKS.iter().any(|mark| gained.contains(mark))
+            || is_stale && interface.radio.kind == RadioKind::Links;
         if is_due {
-            self.marked_at = Some(link.now);
+            self.marked_at = Some(cx.now);
         }
-        is_due && is_chosen(link, newest)
+        is_due && is_chosen(cx, interface, newest)
     }
 
     pub fn took_ms(&self) -> u32 {
@@ -60,7 +65,10 @@ impl DownloadProgress {
 
 /// Each release gives every boat a number that all can work out. A boat is chosen if it has the lowest among the
 /// neighbours that are no nearer to shore. So a few boats beyond a crowd have a voice, and they are often the last.
-fn is_chosen(link: &Link, version: Version) -> bool {
+fn is_chosen(cx: &Context, interface: &Interface, version: Version) -> bool {
     let draw = |boat: BoatId| Rng::with_seed(u64::from(version.0) << 32 | u64::from(boat.0)).u64(..);
-    link.neighbours.iter().all(|(boat, it)| it.hops < link.neighbours.hops() || draw(link.id) < draw(boat))
+    interface
+        .neighbours
+        .iter()
+        .all(|(boat, it)| it.hops < interface.neighbours.hops() || draw(cx.id) < draw(boat))
 }

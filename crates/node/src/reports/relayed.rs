@@ -10,7 +10,7 @@ use super::{
     rota,
     timers::{LONGEST_RELAYED_REPEAT, MIN_PERIOD},
 };
-use crate::{ledger::Ledger, link::Link, routing::Router, wire::Priority};
+use crate::{air::Interface, context::Context, ledger::Ledger, routing::Router, wire::Priority};
 
 #[derive(Default)]
 pub(super) struct Relayed {
@@ -24,7 +24,13 @@ pub(super) struct Relayed {
 
 impl Relayed {
     /// The list to name, if the boat is to speak now. Shore can tell only by a new list that the word follows a rollback.
-    pub fn take_turn(&mut self, link: &Link, ledger: &Ledger, router: &Router) -> Option<Stamp> {
+    pub fn take_turn(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        ledger: &Ledger,
+        router: &Router,
+    ) -> Option<Stamp> {
         let stamp = router.flood.list()?.stamp;
         if std::mem::replace(&mut self.seen, stamp) != stamp {
             let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
@@ -33,19 +39,19 @@ impl Relayed {
             let occasion =
                 (rollbacks > 0 || epoch > Epoch::FIRST).then_some((stamp.shore_boot, epoch, rollbacks));
             if std::mem::replace(&mut self.occasion, occasion) != occasion {
-                (self.times_told, self.rests_until, self.due_at) = (0, link.now, None);
+                (self.times_told, self.rests_until, self.due_at) = (0, cx.now, None);
             }
-            let turn = rota::turn_for_news(link, router).max(self.rests_until);
+            let turn = rota::turn_for_news(cx, router).max(self.rests_until);
             self.due_at = occasion.map(|_| self.due_at.unwrap_or(turn));
         }
-        if link.now < self.due_at? {
+        if cx.now < self.due_at? {
             return None;
         }
-        if !router.relay.has_way(link, Priority::Whenever) {
-            self.due_at = Some(rota::turn_to_retry(link, router));
+        if !router.relay.has_way(cx, interface, Priority::Whenever) {
+            self.due_at = Some(rota::turn_to_retry(cx, interface, router));
             return None;
         }
-        self.rests_until = link.now + backoff(MIN_PERIOD, 2 * self.times_told, LONGEST_RELAYED_REPEAT);
+        self.rests_until = cx.now + backoff(MIN_PERIOD, 2 * self.times_told, LONGEST_RELAYED_REPEAT);
         (self.times_told, self.due_at) = (self.times_told + 1, None);
         Some(stamp)
     }

@@ -22,8 +22,9 @@ use super::{
     timers::{DIAGNOSIS_INTERVAL, FIRST_LIST_TIMEOUT, FIRST_REPEAT, FIRST_REQUEST_REPEAT, HEARTBEAT},
 };
 use crate::{
+    air::{Class, Interface},
+    context::Context,
     ledger::{Ledger, Ledgers},
-    link::{Class, Link},
     output::Outputs,
     routing::{Router, is_busy},
     wire::{Envelope, FloodedReport, Priority},
@@ -161,112 +162,124 @@ impl Reporter {
     }
 
     /// Whether a report that shore can use could leave now.
-    pub fn has_way(link: &Link, router: &Router) -> bool {
-        router.flood.list().is_some() && router.relay.has_way(link, Priority::Urgent)
+    pub fn has_way(cx: &Context, interface: &Interface, router: &Router) -> bool {
+        router.flood.list().is_some() && router.relay.has_way(cx, interface, Priority::Urgent)
     }
 
     /// Sends whatever is due: a report by way of the relays, a flooded one, or the answer to a question.
     pub fn report(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         (ledgers, ledger): (&Ledgers, &Ledger),
         router: &mut Router,
         monitor: &mut Monitor,
-        state: State,
-        health: Health,
+        (state, health): (State, Health),
     ) {
         let mut draft = Draft { state, health, logbook: &mut monitor.logbook, ledger };
         if let Some(list) = router.flood.list().filter(|list| list.stamp != self.clock_from) {
             self.clock_from = list.stamp;
-            draft.logbook.set_clock(link.now, Clock(list.clock));
+            draft.logbook.set_clock(cx.now, Clock(list.clock));
         }
-        let stage =
-            ledger.on_trial_for(link.id).map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
+        let stage = ledger.on_trial_for(cx.id).map(|(_, stage)| stage).filter(|stage| stage.includes(cx.id));
         let is_canary = stage.is_some_and(is_of_canaries);
         let is_unhealthy = draft.health.is_unhealthy(&state);
         // A verdict may wait on hundreds of alarms at once. So a diagnosis then causes no report of its own, and its
         // line of text waits for the alarm's first repeat.
         let in_a_crowd = is_unhealthy && !is_canary;
-        let priority = self.priority(link, router, &draft, stage);
-        self.plan_news(link, router, &draft, stage, priority);
-        self.plan_measurements(link, router, &draft);
+        let priority = self.priority(cx, router, &draft, stage);
+        self.plan_news(cx, router, &draft, stage, priority);
+        self.plan_measurements(cx, interface, router, &draft);
         if !in_a_crowd {
-            self.plan_diagnosis(link, router);
+            self.plan_diagnosis(cx, router);
         }
-        if self.progress.follow(link, &state) {
-            self.due_at = link.now;
+        if self.progress.follow(cx, interface, &state) {
+            self.due_at = cx.now;
             self.due_priority = priority.min(Priority::Urgent);
         }
-        if self.is_time_to_send(link, router) {
+        if self.is_time_to_send(cx, interface, router) {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
-            self.send(link, router, &mut draft, has_line);
-            self.due_at = link.between(self.repeat * 2 / 3, self.repeat * 4 / 3);
+            self.send(cx, interface, router, &mut draft, has_line);
+            self.due_at = cx.between(self.repeat * 2 / 3, self.repeat * 4 / 3);
             self.due_priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
             // A relay that restarts loses the reports that it holds, and a boat on trial cannot wait for long.
             let is_on_trial = state.waiting == Some(Waiting::Shore) && state.running.is_none();
             self.repeat = backoff(self.repeat, (!is_canary && !is_on_trial).into(), HEARTBEAT);
         }
-        if self.flood_timer.runs_out(link, priority, &state, router.flood.last_page) {
-            let report = self.write(link, router, &draft, false);
+        if self.flood_timer.runs_out(cx, interface, priority, &state, router.flood.last_page) {
+            let report = self.write(cx, interface, router, &draft, false);
             let flooded = FloodedReport { licence: self.licence.clone(), report };
-            router.flood.handle_report(link, ledgers, &flooded);
+            router.flood.handle_report(cx, interface, ledgers, &flooded);
         }
         // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
-        if let Some(stamp) = router.questions.take_owed(link.now) {
-            let report = self.sign(link, &draft, stamp, true);
-            router.relay.post(link, Envelope { priority: Priority::Soon, report });
+        if let Some(stamp) = router.questions.take_owed(cx.now) {
+            let report = self.sign(cx, interface, &draft, stamp, true);
+            router.relay.post(cx, interface, Envelope { priority: Priority::Soon, report });
         }
     }
 
     /// Takes the place of [`Self::report`] on a track that the boat has never run.
-    pub fn report_as_relay(&mut self, link: &mut Link, ledger: &Ledger, router: &mut Router) {
-        if let Some(stamp) = self.relayed.take_turn(link, ledger, router) {
-            let bare = Report::new(link.id, State::of_a_relay(ledger.newest_live().version));
+    pub fn report_as_relay(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        ledger: &Ledger,
+        router: &mut Router,
+    ) {
+        if let Some(stamp) = self.relayed.take_turn(cx, interface, ledger, router) {
+            let bare = Report::new(cx.id, State::of_a_relay(ledger.newest_live().version));
             let report = Report {
                 track: ledger.track(),
                 boot: self.boot,
-                serial: self.next_serial(link.now),
+                serial: self.next_serial(cx.now),
                 stamp,
                 ..bare
             };
             let report = report.sign(&self.key, ledger.trust());
-            router.relay.post(link, Envelope { priority: Priority::Whenever, report });
+            router.relay.post(cx, interface, Envelope { priority: Priority::Whenever, report });
         }
     }
 
     /// Whether the next report is due and can leave. A routine report that cannot is put off to the boat's next turn.
-    fn is_time_to_send(&mut self, link: &Link, router: &Router) -> bool {
-        if link.now < self.due_at {
+    fn is_time_to_send(&mut self, cx: &Context, interface: &Interface, router: &Router) -> bool {
+        if cx.now < self.due_at {
             return false;
         }
         // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
-        let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < FIRST_LIST_TIMEOUT;
-        let can_leave = !awaits_a_list && router.relay.has_way(link, self.due_priority);
+        let awaits_a_list = router.flood.list().is_none() && cx.now - self.booted_at < FIRST_LIST_TIMEOUT;
+        let can_leave = !awaits_a_list && router.relay.has_way(cx, interface, self.due_priority);
         if !can_leave && self.due_priority > Priority::Urgent {
-            self.due_at = rota::turn_to_retry(link, router);
+            self.due_at = rota::turn_to_retry(cx, interface, router);
         }
         can_leave
     }
 
     /// Sends a report by way of the relays.
-    fn send(&mut self, link: &mut Link, router: &mut Router, draft: &mut Draft, has_line: bool) {
-        let report = self.write(link, router, draft, has_line);
-        self.last_sent_at = link.now;
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        router: &mut Router,
+        draft: &mut Draft,
+        has_line: bool,
+    ) {
+        let report = self.write(cx, interface, router, draft, has_line);
+        self.last_sent_at = cx.now;
         self.last_size = report.len();
         self.planned_for = None;
-        router.relay.post(link, Envelope { priority: self.due_priority, report });
-        draft.logbook.note_reported(link.now);
+        router.relay.post(cx, interface, Envelope { priority: self.due_priority, report });
+        draft.logbook.note_reported(cx.now);
         self.reported_diagnosis = self.diagnosis.clone().without_line();
     }
 
     /// The priority of news from this boat. `stage` is the one on trial, if it includes the boat.
-    fn priority(&self, link: &Link, router: &Router, draft: &Draft, stage: Option<&Stage>) -> Priority {
+    fn priority(&self, cx: &Context, router: &Router, draft: &Draft, stage: Option<&Stage>) -> Priority {
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
         let ran = draft.state.running.or(draft.health.last_ran);
         let may_restart = self.is_restarting() || stage.is_some_and(|stage| ran == Some(stage.version));
         match () {
             () if draft.health.is_unhealthy(&draft.state) => Priority::Alarm,
-            () if stage.is_some_and(is_of_canaries) || is_polled(link, router) => Priority::Urgent,
+            () if stage.is_some_and(is_of_canaries) || is_polled(cx, router) => Priority::Urgent,
             () if draft.state.waiting == Some(Waiting::Shore) => Priority::Urgent,
             () if may_restart && !self.starts.has_named_version => Priority::Urgent,
             () => Priority::Soon,
@@ -276,7 +289,7 @@ impl Reporter {
     /// Brings the next report forward if the boat has news, or shore's list shows that its last report is missing.
     fn plan_news(
         &mut self,
-        link: &mut Link,
+        cx: &Context,
         router: &Router,
         Draft { state, health, logbook, .. }: &Draft,
         stage: Option<&Stage>,
@@ -286,19 +299,19 @@ impl Reporter {
         // A whole stage can be awaited at once. So until a staged boat has soaked, it floods only what shore cannot do
         // without: an alarm, the end of one, or the answer to a poll once it has the release.
         let is_early = |stage: &Stage| {
-            state.running != Some(stage.version) || logbook.measurements(link.now).ran_s < stage.plan.soak_s
+            state.running != Some(stage.version) || logbook.measurements(cx.now).ran_s < stage.plan.soak_s
         };
         let is_downloading = stage.is_some() && state.waiting == Some(Waiting::Downloading);
         let is_unhealthy = news.unhealthy || self.is_unhealthy_on_another_track;
         let missed_by = router.flood.list().filter(|list| {
-            let is_needed = is_unhealthy != list.unhealthy.contains(link.id.0)
-                || list.polled.contains(&link.id) && !is_downloading;
-            is_needed || list.misses(link.id, is_unhealthy) && !stage.is_some_and(is_early)
+            let is_needed = is_unhealthy != list.unhealthy.contains(cx.id.0)
+                || list.polled.contains(&cx.id) && !is_downloading;
+            is_needed || list.misses(cx.id, is_unhealthy) && !stage.is_some_and(is_early)
         });
-        let is_missed = self.flood_timer.notice(link.now, missed_by);
+        let is_missed = self.flood_timer.notice(cx.now, missed_by);
         if self.news.replace(news) != Some(news) || is_missed {
             self.due_priority = priority;
-            self.bring_forward(link, router, priority);
+            self.bring_forward(cx, router, priority);
             let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
             let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
@@ -312,9 +325,9 @@ impl Reporter {
 
     /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to half of what the
     /// air has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
-    fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
-        let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
-        let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
+    fn plan_measurements(&mut self, cx: &mut Context, interface: &Interface, router: &Router, draft: &Draft) {
+        let radio = Radio { is_asked: is_polled(cx, router), is_busy: is_busy(cx, interface) };
+        let Some(urgency) = draft.logbook.report_due(cx.now, radio) else { return };
         // Neighbours get a release together, so a group whose members are downloading has nothing to compare yet.
         let is_early = draft.state.waiting == Some(Waiting::Downloading)
             && urgency == Urgency::Watched
@@ -323,26 +336,26 @@ impl Reporter {
             return;
         }
         self.planned_for = Some(urgency);
-        let period = link.egress.period(link.now, Class::Urgent, self.last_size);
+        let period = interface.egress.period(cx.now, Class::Urgent, self.last_size);
         let (at, priority) = match urgency {
-            Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
-            Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
-            Urgency::News => (rota::turn_for_news(link, router), Priority::Soon),
+            Urgency::Alarm => (cx.between(Duration::ZERO, period), Priority::Alarm),
+            Urgency::Watched => (cx.between(Duration::ZERO, period), Priority::Urgent),
+            Urgency::News => (rota::turn_for_news(cx, router), Priority::Soon),
         };
         self.send_by(at.max(self.last_sent_at + 2 * period), priority);
     }
 
-    fn plan_diagnosis(&mut self, link: &Link, router: &Router) {
-        let is_news = link.now >= self.next_diagnosis_at
+    fn plan_diagnosis(&mut self, cx: &Context, router: &Router) {
+        let is_news = cx.now >= self.next_diagnosis_at
             && self.diagnosis.clone().without_line() != self.reported_diagnosis;
-        if is_news && self.due_at > rota::turn_for_news(link, router) {
-            self.bring_forward(link, router, Priority::Soon);
-            self.next_diagnosis_at = link.now + DIAGNOSIS_INTERVAL;
+        if is_news && self.due_at > rota::turn_for_news(cx, router) {
+            self.bring_forward(cx, router, Priority::Soon);
+            self.next_diagnosis_at = cx.now + DIAGNOSIS_INTERVAL;
         }
     }
 
-    fn bring_forward(&mut self, link: &Link, router: &Router, priority: Priority) {
-        let at = if priority <= Priority::Urgent { link.now } else { rota::turn_for_news(link, router) };
+    fn bring_forward(&mut self, cx: &Context, router: &Router, priority: Priority) {
+        let at = if priority <= Priority::Urgent { cx.now } else { rota::turn_for_news(cx, router) };
         self.send_by(at, priority);
     }
 
@@ -352,11 +365,18 @@ impl Reporter {
     }
 
     /// A report that names shore's latest list.
-    fn write(&mut self, link: &mut Link, router: &Router, draft: &Draft, has_line: bool) -> Bytes {
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        router: &Router,
+        draft: &Draft,
+        has_line: bool,
+    ) -> Bytes {
         let stamp = router.flood.list().map(|list| list.stamp);
         self.starts.has_reported |= stamp.is_some();
         self.starts.has_named_version |= stamp.is_some() && draft.state.running.is_some();
-        self.sign(link, draft, stamp.unwrap_or_default(), has_line)
+        self.sign(cx, interface, draft, stamp.unwrap_or_default(), has_line)
     }
 
     fn next_serial(&mut self, now: Time) -> u32 {
@@ -364,23 +384,30 @@ impl Reporter {
         self.serial
     }
 
-    fn sign(&mut self, link: &mut Link, draft: &Draft, stamp: Stamp, has_line: bool) -> Bytes {
+    fn sign(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        draft: &Draft,
+        stamp: Stamp,
+        has_line: bool,
+    ) -> Bytes {
         let measurements = match draft.state.running.or(draft.health.last_ran) {
-            Some(version) => draft.logbook.measurements_of(link.now, version.0.into()),
-            None => draft.logbook.measurements(link.now),
+            Some(version) => draft.logbook.measurements_of(cx.now, version.0.into()),
+            None => draft.logbook.measurements(cx.now),
         };
         let diagnosis = self.diagnosis.clone();
         let report = Report {
             track: draft.ledger.track(),
-            boat: link.id,
+            boat: cx.id,
             boot: self.boot,
-            serial: self.next_serial(link.now),
+            serial: self.next_serial(cx.now),
             state: draft.state,
             download_ms: self.progress.took_ms(),
             health: Health { watched_s: measurements.ran_s, measurements, ..draft.health.clone() },
-            hops: link.neighbours.hops(),
-            position: link.position(),
-            neighbours: named_neighbours(link),
+            hops: interface.neighbours.hops(),
+            position: cx.position(),
+            neighbours: named_neighbours(cx, interface),
             stamp,
             diagnosis: if has_line { diagnosis } else { diagnosis.without_line() },
         };
@@ -410,20 +437,20 @@ fn is_of_canaries(stage: &Stage) -> bool {
         .is_some_and(|boats| boats.len() <= MAX_CANARIES || stage.percent <= MAX_CANARY_PERCENT)
 }
 
-fn is_polled(link: &Link, router: &Router) -> bool {
-    router.flood.list().is_some_and(|list| list.polled.contains(&link.id))
+fn is_polled(cx: &Context, router: &Router) -> bool {
+    router.flood.list().is_some_and(|list| list.polled.contains(&cx.id))
 }
 
 /// A few neighbours, for shore's map. The first is one of the nearest to shore, which the boats around will mostly name
 /// too, so shore compares them with one another. All boats rank their neighbours alike, but not by number: a fleet may
 /// be launched in the order of its numbers, and each boat would then name another one at the edge of its range.
-fn named_neighbours(link: &mut Link) -> Vec<BoatId> {
-    let mut nearest: Vec<_> = link.neighbours.iter().map(|(boat, it)| (it.hops, boat)).collect();
+fn named_neighbours(cx: &mut Context, interface: &Interface) -> Vec<BoatId> {
+    let mut nearest: Vec<_> = interface.neighbours.iter().map(|(boat, it)| (it.hops, boat)).collect();
     nearest.retain(|&(hops, _)| hops < UNREACHABLE);
     nearest.sort_unstable_by_key(|&(hops, boat)| (hops, Rng::with_seed(boat.0.into()).u64(..)));
     nearest.truncate(NAMED_AMONG);
     if let [_, others @ ..] = &mut nearest[..] {
-        link.rng.shuffle(others);
+        cx.rng.shuffle(others);
     }
     nearest.iter().take(NAMED).map(|&(_, boat)| boat).collect()
 }

@@ -5,20 +5,20 @@ use driftnet_release::{Part, Release, State, Version, Waiting};
 use super::Monitor;
 use crate::{
     chunks::ChunkTable,
+    context::Context,
     install::{Activator, Installed, SUSPICIOUS_TRIES, Stop},
     ledger::Ledger,
-    link::Link,
 };
 
 pub(crate) fn state(
-    link: &Link,
+    cx: &Context,
     ledger: &Ledger,
     installed: &Installed,
     table: &ChunkTable,
     activator: &Activator,
     monitor: &Monitor,
 ) -> State {
-    let (now, boat) = (link.now, link.id);
+    let (now, boat) = (cx.now, cx.id);
     let running = activator.running().map(|release| release.version);
     let newest = ledger.newest_live();
     let held_percent = held_percent(installed, table, newest);

@@ -17,7 +17,10 @@ use std::time::Duration;
 use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd};
 
 use super::timers::{DOWNLOAD_STALL_TIMEOUT, INTAKE_BURST, MAX_INTAKE_PER_BYTE, MAX_REST, REDRAW_DELAY};
-use crate::link::{Class, Link, Turn, Wait};
+use crate::{
+    air::{Class, Interface, Turn, Wait},
+    context::Context,
+};
 
 /// Bytes of reports in a frame. While a release moves, a frame must fit in a control slot, where it often meets another.
 const ROOM: usize = 1400;
@@ -42,56 +45,63 @@ impl Default for Intake {
 
 impl Intake {
     /// Charges for a batch of `len` bytes. Returns how long its sender must rest.
-    pub fn charge(&mut self, link: &Link, len: usize) -> Duration {
-        let cost = link.radio.airtime(len).div_f64(INTAKE_SHARE).min(MAX_INTAKE_PER_BYTE * len as u32);
-        if self.0.ready_at() < link.now + MAX_REST {
-            self.0.overdraw(link.now, cost);
+    pub fn charge(&mut self, cx: &Context, interface: &Interface, len: usize) -> Duration {
+        let cost = interface.radio.airtime(len).div_f64(INTAKE_SHARE).min(MAX_INTAKE_PER_BYTE * len as u32);
+        if self.0.ready_at() < cx.now + MAX_REST {
+            self.0.overdraw(cx.now, cost);
         }
-        self.0.ready_at() - link.now
+        self.0.ready_at() - cx.now
     }
 }
 
 /// Whether a release is moving nearby.
-pub(crate) fn is_busy(link: &Link) -> bool {
-    link.egress.is_busy(link.now)
+pub(crate) fn is_busy(cx: &Context, interface: &Interface) -> bool {
+    interface.egress.is_busy(cx.now)
 }
 
 /// Whether this boat is gaining by a release. Under a schedule it may hear no symbols for several rounds meanwhile.
-pub(crate) fn is_downloading(link: &Link) -> bool {
-    (link.lacks_chunks || is_busy(link))
-        && link.gained_at.is_some_and(|at| link.now - at < DOWNLOAD_STALL_TIMEOUT)
+pub(crate) fn is_downloading(cx: &Context, interface: &Interface) -> bool {
+    (cx.lacks_chunks || is_busy(cx, interface))
+        && cx.gained_at.is_some_and(|at| cx.now - at < DOWNLOAD_STALL_TIMEOUT)
 }
 
 /// Whether reports must keep to the control slots. A schedule outlasts the symbols around a boat, by minutes in a deep fleet.
-pub(super) fn keeps_to_slots(link: &Link) -> bool {
-    link.egress.has_control_slots() && (is_busy(link) || is_downloading(link))
+pub(super) fn keeps_to_slots(cx: &Context, interface: &Interface) -> bool {
+    interface.egress.has_control_slots() && (is_busy(cx, interface) || is_downloading(cx, interface))
 }
 
 /// When the routine reports in a relay's queue may leave, if its download ends now. A whole crowd's downloads end together,
 /// and by then every boat has earned its part of the air, so no share would keep them apart.
-pub(super) fn after_a_download(link: &mut Link) -> Time {
-    let whole_crowd = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * link.egress.listeners() as u32;
-    link.between(Duration::ZERO, whole_crowd.min(MAX_REST))
+pub(super) fn after_a_download(cx: &mut Context, interface: &Interface) -> Time {
+    let whole_crowd =
+        interface.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * interface.egress.listeners() as u32;
+    cx.between(Duration::ZERO, whole_crowd.min(MAX_REST))
 }
 
 /// How many bytes of reports a frame may have now.
-pub(super) fn room(link: &Link) -> usize {
-    if is_busy(link) || is_downloading(link) { ROOM_WHILE_BUSY } else { ROOM }
+pub(super) fn room(cx: &Context, interface: &Interface) -> usize {
+    if is_busy(cx, interface) || is_downloading(cx, interface) { ROOM_WHILE_BUSY } else { ROOM }
 }
 
 /// Whether to send a frame of this class, and of about `len` bytes, now.
-pub(super) fn may_send(link: &mut Link, turn: &mut Turn, class: Class, wait: Wait, len: usize) -> bool {
-    if !keeps_to_slots(link) {
-        return turn.has_come(link, class, Wait::No);
+pub(super) fn may_send(
+    cx: &mut Context,
+    interface: &mut Interface,
+    turn: &mut Turn,
+    class: Class,
+    wait: Wait,
+    len: usize,
+) -> bool {
+    if !keeps_to_slots(cx, interface) {
+        return turn.has_come(cx, interface, class, Wait::No);
     }
-    if !turn.has_come(link, class, wait) {
+    if !turn.has_come(cx, interface, class, wait) {
         return false;
     }
-    let (frames, rivals) = (BULK_BYTES_A_SLOT / len as f64, 1 + link.neighbours.abreast());
-    let wins =
-        !matches!(class, Class::Flood | Class::Routine) || crowd::speaks(&mut link.rng, frames, rivals);
+    let (frames, rivals) = (BULK_BYTES_A_SLOT / len as f64, 1 + interface.neighbours.abreast());
+    let wins = !matches!(class, Class::Flood | Class::Routine) || crowd::speaks(&mut cx.rng, frames, rivals);
     if !wins {
-        *turn = Turn::after(link.now + REDRAW_DELAY);
+        *turn = Turn::after(cx.now + REDRAW_DELAY);
     }
     wins
 }

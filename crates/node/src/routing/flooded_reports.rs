@@ -10,7 +10,7 @@ use driftnet_base::Time;
 use driftnet_release::{BoatId, MissingList, Report, TrackName, Verified};
 
 use super::timers::HURRY_INTERVAL_PER_BOAT;
-use crate::{ledger::Ledgers, link::Link, wire::FloodedReport};
+use crate::{context::Context, ledger::Ledgers, wire::FloodedReport};
 
 /// How often a boat sends each flooded report. At 20% loss, a link that is the only way on then loses one in 600.
 const REPEATS: u8 = 4;
@@ -62,14 +62,14 @@ impl FloodedReports {
         Report::verify_licensed(&flooded.report, &flooded.licence, ledgers.trust()).ok()
     }
 
-    pub fn add(&mut self, link: &mut Link, flooded: &FloodedReport, report: Verified<Report>) {
+    pub fn add(&mut self, cx: &mut Context, flooded: &FloodedReport, report: Verified<Report>) {
         let place = (report.boat, report.track);
         self.heard.insert(place, report.stamp.number);
-        let turn = (0, link.rng.u32(..));
-        self.hurried_at.retain(|_, at| link.now - *at < HURRY_INTERVAL_PER_BOAT);
+        let turn = (0, cx.rng.u32(..));
+        self.hurried_at.retain(|_, at| cx.now - *at < HURRY_INTERVAL_PER_BOAT);
         let lane = if report.is_unhealthy() { FloodLane::Alarm } else { FloodLane::Routine };
         let is_first = !self.hurried_at.contains_key(&(report.boat, lane));
-        self.hurried_at.extend(is_first.then_some(((report.boat, lane), link.now)));
+        self.hurried_at.extend(is_first.then_some(((report.boat, lane), cx.now)));
         let hurried = is_first.then_some(lane).max(self.waiting.get(&place).and_then(|old| old.hurried));
         self.waiting.insert(place, WaitingReport { flooded: flooded.clone(), report, turn, hurried });
     }

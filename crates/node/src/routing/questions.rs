@@ -15,7 +15,8 @@ use super::{
     timers::{ANSWER_SPACING, REMINDER_INTERVAL},
 };
 use crate::{
-    link::{Class, Link, Turn, Wait},
+    air::{Class, Interface, Turn, Wait},
+    context::Context,
     wire::{self, Message},
 };
 
@@ -40,23 +41,23 @@ impl Questions {
         self.held.as_ref().map(|&((_, stamp), _)| stamp).unwrap_or_default()
     }
 
-    pub fn handle(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
+    pub fn handle(&mut self, cx: &mut Context, interface: &mut Interface, trust: &Trust, bytes: &Bytes) {
         let Ok(Question { stamp, .. }) = Question::claimed(bytes) else { return };
         let (rank, held) = ((trust.generation(), stamp), self.held.as_ref().map(|&(rank, _)| rank));
-        if Some(rank) < held && link.now >= self.remind_from {
-            self.remind_from = link.now + link.radio.stretched(REMINDER_INTERVAL);
-            self.send(link, 0);
+        if Some(rank) < held && cx.now >= self.remind_from {
+            self.remind_from = cx.now + interface.radio.stretched(REMINDER_INTERVAL);
+            self.send(cx, interface, 0);
         }
         if Some(rank) <= held || !wire::fits(&[Message::Question(bytes.clone())]) {
             return;
         }
         let Ok(question) = Question::verify(bytes, trust) else { return };
-        if question.asked.contains(Question::place(link.id)) {
-            let at = link.between(Duration::ZERO, ANSWER_SPACING * question.asked.len() as u32);
+        if question.asked.contains(Question::place(cx.id)) {
+            let at = cx.between(Duration::ZERO, ANSWER_SPACING * question.asked.len() as u32);
             self.owed = Some((stamp, self.owed.map_or(at, |(_, earlier)| earlier)));
         }
         self.held = Some((rank, bytes.clone()));
-        self.send(link, 1);
+        self.send(cx, interface, 1);
     }
 
     /// The stamp that a report is to name now, in answer.
@@ -68,22 +69,22 @@ impl Questions {
         if self.sends_left == 0 { Time::NEVER } else { self.turn.deadline() }
     }
 
-    pub(super) fn poll(&mut self, link: &mut Link) {
+    pub(super) fn poll(&mut self, cx: &mut Context, interface: &mut Interface) {
         let Some((_, bytes)) = self.held.as_ref().filter(|_| self.sends_left > 0) else { return };
-        if may_send(link, &mut self.turn, Class::Flood, Wait::ForSlot, bytes.len()) {
-            link.send(Class::Flood, None, &[Message::Question(bytes.clone())]);
+        if may_send(cx, interface, &mut self.turn, Class::Flood, Wait::ForSlot, bytes.len()) {
+            interface.send(cx, Class::Flood, None, &[Message::Question(bytes.clone())]);
             self.sends_left -= 1;
-            self.turn = next_turn(link, link.now);
+            self.turn = next_turn(cx, interface, cx.now);
         }
     }
 
     /// A few stations of a neighbourhood send it again and again, and the rest `least` times.
-    fn send(&mut self, link: &mut Link, least: u8) {
+    fn send(&mut self, cx: &mut Context, interface: &mut Interface, least: u8) {
         if self.sends_left == 0 {
-            let soon = link.egress.spread(link.now, Class::Flood);
-            self.turn = next_turn(link, soon);
+            let soon = interface.egress.spread(cx.now, Class::Flood);
+            self.turn = next_turn(cx, interface, soon);
         }
-        let repeats = crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count());
+        let repeats = crowd::speaks(&mut cx.rng, ANSWERERS, interface.neighbours.count());
         self.sends_left = self.sends_left.max(if repeats { REPEATS } else { least });
     }
 }

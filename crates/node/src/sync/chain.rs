@@ -4,8 +4,8 @@
 use driftnet_release::BoatId;
 
 use crate::{
+    context::Context,
     ledger::Ledgers,
-    link::Link,
     wire::{Message, RecordTag},
 };
 
@@ -13,9 +13,9 @@ use crate::{
 const LISTED: usize = 100;
 
 /// A longer chain is listed a stretch at a time. With no amendments there is nothing to say.
-pub(super) fn listing(link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
+pub(super) fn listing(cx: &mut Context, ledgers: &Ledgers) -> Option<Message> {
     let amendments = ledgers.amendments();
-    let (at, stretch) = link.rng.choice(amendments.chunks(LISTED).enumerate())?;
+    let (at, stretch) = cx.rng.choice(amendments.chunks(LISTED).enumerate())?;
     Some(Message::Chain {
         first: (at * LISTED) as u32,
         tags: stretch.iter().map(|record| record.id.into()).collect(),

@@ -7,7 +7,7 @@ use driftnet_base::{Neighbour, Recent, Time};
 use driftnet_release::{BoatId, Content, Epoch, Record, Release, TrackName};
 
 use super::{rollbacks, timers};
-use crate::{ledger::Ledgers, link::Link, wire::Digest};
+use crate::{air::Interface, context::Context, ledger::Ledgers, wire::Digest};
 
 const DIGESTS_KEPT: usize = 16;
 
@@ -66,30 +66,37 @@ impl Doubt {
     }
 
     /// Takes in the hash of a neighbour's rollbacks. Returns whether it shows a difference that its digest does not.
-    pub fn reveals_a_rollback(&mut self, link: &Link, ledgers: &Ledgers, sender: BoatId, hash: u64) -> bool {
-        let Some(neighbour) = link.neighbours.get(sender).filter(|it| !self.differs(it)) else {
+    pub fn reveals_a_rollback(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        ledgers: &Ledgers,
+        sender: BoatId,
+        hash: u64,
+    ) -> bool {
+        let Some(neighbour) = interface.neighbours.get(sender).filter(|it| !self.differs(it)) else {
             return false;
         };
         if !self.own_hashes.contains(&hash) {
-            self.hidden_until = link.now + timers::DOUBT_TIMEOUT;
+            self.hidden_until = cx.now + timers::DOUBT_TIMEOUT;
             return true;
         }
         // With one of this station's earlier hashes, it is the neighbour that lacks a rollback.
         Digest(neighbour.digest) == ledgers.digest() && hash != rollbacks::hash(ledgers)
     }
 
-    pub fn any_differs_lately(&self, link: &Link) -> bool {
-        link.now < self.hidden_until
-            || link
+    pub fn any_differs_lately(&self, cx: &Context, interface: &Interface) -> bool {
+        cx.now < self.hidden_until
+            || interface
                 .neighbours
                 .iter()
-                .any(|(_, it)| link.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
+                .any(|(_, it)| cx.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
     }
 
     /// Whether new rollbacks or amendments arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
-    pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
-        link.now < self.expects_rollbacks_until(link.now, next.track(), next.epoch).max(self.amended_until)
-            && (link.now < self.hidden_until || link.neighbours.iter().any(|(_, it)| self.differs(it)))
+    pub fn is_behind(&self, cx: &Context, interface: &Interface, next: &Release) -> bool {
+        cx.now < self.expects_rollbacks_until(cx.now, next.track(), next.epoch).max(self.amended_until)
+            && (cx.now < self.hidden_until || interface.neighbours.iter().any(|(_, it)| self.differs(it)))
     }
 
     fn expects_rollbacks_until(&self, now: Time, track: TrackName, epoch: Epoch) -> Time {

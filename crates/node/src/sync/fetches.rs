@@ -10,7 +10,8 @@ use driftnet_release::BoatId;
 
 use super::{partials::Partials, timers};
 use crate::{
-    link::{Class, Link},
+    air::{Class, Interface},
+    context::Context,
     wire::{Message, RecordTag},
 };
 
@@ -49,27 +50,33 @@ impl Fetcher {
         self.begun.abandon(record);
     }
 
-    pub fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
-        self.listed.overheard_want(link, record);
-        self.amendments.overheard_want(link, record);
-        self.begun.overheard_want(link, record);
+    pub fn overheard_want(&mut self, cx: &mut Context, interface: &Interface, record: RecordTag) {
+        self.listed.overheard_want(cx, interface, record);
+        self.amendments.overheard_want(cx, interface, record);
+        self.begun.overheard_want(cx, interface, record);
     }
 
     /// Call for each true piece that is new, and does not complete its record.
-    pub fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
+    pub fn progressed(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        sender: BoatId,
+        record: RecordTag,
+    ) {
         self.listed.abandon(record);
         self.amendments.abandon(record);
-        self.begun.progressed(link, sender, record);
+        self.begun.progressed(cx, interface, sender, record);
     }
 
     pub fn deadline(&self) -> Time {
         self.begun.deadline().min(self.amendments.deadline()).min(self.listed.deadline())
     }
 
-    pub fn poll(&mut self, link: &mut Link, partials: &Partials) {
-        self.begun.poll(link, Class::WantRest, partials);
-        self.amendments.poll(link, Class::Want, partials);
-        self.listed.poll(link, Class::Want, partials);
+    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface, partials: &Partials) {
+        self.begun.poll(cx, interface, Class::WantRest, partials);
+        self.amendments.poll(cx, interface, Class::Want, partials);
+        self.listed.poll(cx, interface, Class::Want, partials);
     }
 }
 
@@ -97,8 +104,14 @@ impl<const PLACES: usize> Fetches<PLACES> {
     }
 
     /// Starts or updates the fetch of a record that `provider` has listed. Returns whether there was a place for it.
-    pub fn offered(&mut self, link: &mut Link, provider: BoatId, record: RecordTag) -> bool {
-        let Some(fetch) = self.entry(link, provider, record) else { return false };
+    pub fn offered(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        provider: BoatId,
+        record: RecordTag,
+    ) -> bool {
+        let Some(fetch) = self.entry(cx, interface, provider, record) else { return false };
         if fetch.tries > 0 {
             fetch.provider = provider;
         }
@@ -106,20 +119,22 @@ impl<const PLACES: usize> Fetches<PLACES> {
     }
 
     /// Someone else asked, and the answer may reach us too.
-    fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
+    fn overheard_want(&mut self, cx: &mut Context, interface: &Interface, record: RecordTag) {
         if let Some(fetch) = self.open.get_mut(&record).filter(|fetch| fetch.deferrals < DEFERRALS) {
             fetch.deferrals += 1;
             fetch.ask_at =
-                link.between(timers::WANT_JITTER, timers::WANT_TIMEOUT + link.egress.spacing(link.now));
+                cx.between(timers::WANT_JITTER, timers::WANT_TIMEOUT + interface.egress.spacing(cx.now));
             self.ask_at = self.ask_at.min(Some(fetch.ask_at));
         }
     }
 
     /// `sender` has sent a true piece that was not here, and more are probably on their way.
-    fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
-        if let Some(fetch) = self.entry(link, sender, record) {
-            let ask_at = link
-                .between(timers::WANT_JITTER / 2, timers::WANT_TIMEOUT / 2 + link.egress.spacing(link.now));
+    fn progressed(&mut self, cx: &mut Context, interface: &mut Interface, sender: BoatId, record: RecordTag) {
+        if let Some(fetch) = self.entry(cx, interface, sender, record) {
+            let ask_at = cx.between(
+                timers::WANT_JITTER / 2,
+                timers::WANT_TIMEOUT / 2 + interface.egress.spacing(cx.now),
+            );
             *fetch = Fetch { provider: sender, ask_at, tries: 0, deferrals: 0 };
         }
     }
@@ -128,24 +143,29 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    fn poll(&mut self, link: &mut Link, class: Class, partials: &Partials) {
-        if link.now < self.deadline() {
+    fn poll(&mut self, cx: &mut Context, interface: &mut Interface, class: Class, partials: &Partials) {
+        if cx.now < self.deadline() {
             return;
         }
-        let due = self.open.iter().filter(|(_, fetch)| link.now >= fetch.ask_at);
+        let due = self.open.iter().filter(|(_, fetch)| cx.now >= fetch.ask_at);
         let mut due: Vec<_> = due.map(|(&record, fetch)| (record, self.places_of(fetch.provider))).collect();
-        link.rng.shuffle(&mut due);
+        cx.rng.shuffle(&mut due);
         due.sort_by_key(|&(_, places)| places);
         for (record, _) in due {
             let fetch = self.open.get_mut(&record).expect("it is due");
-            if link.egress.is_ready(link.now, class) {
+            if interface.egress.is_ready(cx.now, class) {
                 let have = partials.held(record);
                 let to =
                     Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < SAME_PROVIDER_TRIES);
-                link.send(class, to, &[Message::WantRecord { from: to.unwrap_or(link.id), record, have }]);
+                interface.send(
+                    cx,
+                    class,
+                    to,
+                    &[Message::WantRecord { from: to.unwrap_or(cx.id), record, have }],
+                );
             }
             fetch.ask_at =
-                ask_between(link, timers::WANT_TIMEOUT, timers::WANT_TIMEOUT + timers::WANT_JITTER);
+                ask_between(cx, interface, timers::WANT_TIMEOUT, timers::WANT_TIMEOUT + timers::WANT_JITTER);
             fetch.tries += 1;
             fetch.deferrals = 0;
         }
@@ -157,11 +177,17 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.open.values().filter(|fetch| fetch.provider == provider).count()
     }
 
-    fn entry(&mut self, link: &mut Link, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
+    fn entry(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        provider: BoatId,
+        record: RecordTag,
+    ) -> Option<&mut Fetch> {
         if self.open.len() >= PLACES && !self.open.contains_key(&record) {
             let own = Some(self.places_of(provider)).filter(|own| own * 2 < PLACES)?;
             let crowding = |(&tag, fetch): (&RecordTag, &Fetch)| {
-                (self.places_of(fetch.provider), fetch.tries, link.rng.u16(..), tag)
+                (self.places_of(fetch.provider), fetch.tries, cx.rng.u16(..), tag)
             };
             let (places, .., tag) = self.open.iter().map(crowding).max()?;
             if places <= own {
@@ -169,10 +195,10 @@ impl<const PLACES: usize> Fetches<PLACES> {
             }
             self.open.remove(&tag);
         }
-        self.ask_at = Some(link.now);
+        self.ask_at = Some(cx.now);
         Some(self.open.entry(record).or_insert_with(|| Fetch {
             provider,
-            ask_at: ask_between(link, Duration::ZERO, timers::WANT_JITTER),
+            ask_at: ask_between(cx, interface, Duration::ZERO, timers::WANT_JITTER),
             tries: 0,
             deferrals: 0,
         }))
@@ -180,6 +206,6 @@ impl<const PLACES: usize> Fetches<PLACES> {
 }
 
 /// A random moment in that span, or in the next control slot if that is later.
-fn ask_between(link: &mut Link, least: Duration, most: Duration) -> Time {
-    link.between(least, most + link.egress.spacing(link.now)).max(link.egress.next_slot(link.now, false))
+fn ask_between(cx: &mut Context, interface: &mut Interface, least: Duration, most: Duration) -> Time {
+    cx.between(least, most + interface.egress.spacing(cx.now)).max(interface.egress.next_slot(cx.now, false))
 }

@@ -5,8 +5,9 @@ use std::cmp::Reverse;
 use driftnet_release::{Content, Record, Verified};
 
 use crate::{
+    air::Interface,
+    context::Context,
     ledger::Ledgers,
-    link::Link,
     wire::{self, Digest, Message, RecordTag},
 };
 
@@ -27,8 +28,8 @@ pub(super) struct Inventory {
 }
 
 impl Inventory {
-    pub fn next_message(&mut self, link: &Link, ledgers: &Ledgers) -> Message {
-        let listed = if is_level(link, ledgers) { OLDER_LISTED / 8 } else { OLDER_LISTED };
+    pub fn next_message(&mut self, interface: &Interface, ledgers: &Ledgers) -> Message {
+        let listed = if is_level(interface, ledgers) { OLDER_LISTED / 8 } else { OLDER_LISTED };
         let records = newest_first(ledgers);
         let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
         let turn = older.iter().cycle().skip(self.next_listed).take(listed.min(older.len()));
@@ -38,10 +39,10 @@ impl Inventory {
 }
 
 /// Lists the records of the releases that are in service outside the window, if there are any and the frame has room.
-pub(super) fn add_older(link: &mut Link, ledgers: &Ledgers, frame: &mut Vec<Message>) {
+pub(super) fn add_older(cx: &mut Context, ledgers: &Ledgers, frame: &mut Vec<Message>) {
     let mut tags: Vec<RecordTag> = ledgers.older_in_service().map(|record| record.id.into()).collect();
     if !tags.is_empty() {
-        link.rng.shuffle(&mut tags);
+        cx.rng.shuffle(&mut tags);
         tags.truncate(IN_SERVICE_LISTED);
         frame.push(Message::OlderInventory(older_digest(ledgers), tags));
         if !wire::fits(frame) {
@@ -55,9 +56,9 @@ pub(super) fn older_digest(ledgers: &Ledgers) -> Digest {
 }
 
 /// Whether this is one of a few stations that all agree. They may sail together for weeks, and so say less.
-pub(super) fn is_level(link: &Link, ledgers: &Ledgers) -> bool {
-    (1..=FEW_NEIGHBOURS).contains(&link.neighbours.count())
-        && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledgers.digest())
+pub(super) fn is_level(interface: &Interface, ledgers: &Ledgers) -> bool {
+    (1..=FEW_NEIGHBOURS).contains(&interface.neighbours.count())
+        && interface.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledgers.digest())
 }
 
 /// The records that are compared, but for the amendments. Each track's newest comes before any track's second newest, and

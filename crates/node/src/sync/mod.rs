@@ -38,9 +38,10 @@ use self::{
     waking::Waking,
 };
 use crate::{
+    air::{Class, Interface, Turn, Wait},
+    context::Context,
     install::Installed,
     ledger::Ledgers,
-    link::{Class, Link, Turn, Wait},
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
 
@@ -79,10 +80,10 @@ pub(crate) struct Gossip {
 
 /// Whether this boat must list a new release's records, however many neighbours have done so. It may be the only boat that
 /// those further out can hear, and once the first chunk is on the air it will not hear them ask.
-fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
-    let Link { now, neighbours, egress, .. } = link;
-    *now < egress.hushed_until
-        && !egress.is_busy(*now)
+fn must_pass_on_a_release(cx: &Context, interface: &Interface, ledgers: &Ledgers) -> bool {
+    let Interface { neighbours, egress, .. } = interface;
+    cx.now < egress.hushed_until
+        && !egress.is_busy(cx.now)
         && neighbours.abreast() <= MAX_ABREAST
         && neighbours
             .iter()
@@ -90,11 +91,11 @@ fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
 }
 
 impl Gossip {
-    pub fn new(link: &mut Link, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
+    pub fn new(cx: &mut Context, interface: &Interface, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
         let mut trickle =
             Trickle::new(timers::MIN_INVENTORY_INTERVAL, timers::MAX_INVENTORY_INTERVAL, TRICKLE_REDUNDANCY);
-        trickle.disagree(link.now, &mut link.rng);
-        let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
+        trickle.disagree(cx.now, &mut cx.rng);
+        let census = interface.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
             chain: None,
             doubt: Doubt::new(ledgers),
@@ -105,21 +106,21 @@ impl Gossip {
             swarm: None,
             trickle,
             listing: None,
-            urgent_until: link.now,
+            urgent_until: cx.now,
             news: Recent::default(),
             burst: Burst::default(),
             inventory: Inventory::default(),
-            hello_at: link.between(Duration::ZERO, timers::HELLO_INTERVAL.max(census)),
+            hello_at: cx.between(Duration::ZERO, timers::HELLO_INTERVAL.max(census)),
             hello: Turn::default(),
-            in_hellos: InHellos::new(link),
+            in_hellos: InHellos::new(cx),
             witnesses,
-            waking: Waking::new(link.now),
+            waking: Waking::new(cx.now),
         }
     }
 
     /// Brings the next hello forward. It still waits for its share of the air.
-    pub fn greet_soon(&mut self, link: &mut Link) {
-        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, timers::MIN_INVENTORY_INTERVAL));
+    pub fn greet_soon(&mut self, cx: &mut Context) {
+        self.hello_at = self.hello_at.min(cx.between(Duration::ZERO, timers::MIN_INVENTORY_INTERVAL));
     }
 
     /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
@@ -128,160 +129,196 @@ impl Gossip {
     }
 
     /// Whether some neighbour may hold a record that we lack. This rests on claims, so never wait on it for long.
-    pub fn in_doubt(&self, link: &Link) -> bool {
-        !self.fetcher.is_idle() || self.doubt.any_differs_lately(link)
+    pub fn in_doubt(&self, cx: &Context, interface: &Interface) -> bool {
+        !self.fetcher.is_idle() || self.doubt.any_differs_lately(cx, interface)
     }
 
     /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed, such as that of `next`.
-    pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
-        self.doubt.is_behind(link, next)
+    pub fn is_behind(&self, cx: &Context, interface: &Interface, next: &Release) -> bool {
+        self.doubt.is_behind(cx, interface, next)
     }
 
     /// Call once the ledger holds the record.
-    pub fn learnt(&mut self, link: &mut Link, ledgers: &Ledgers, record: &Verified<Record>) {
-        self.doubt.learnt(link.now, ledgers, record);
+    pub fn learnt(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        record: &Verified<Record>,
+    ) {
+        self.doubt.learnt(cx.now, ledgers, record);
         self.fetcher.abandon(record.id.into());
         self.partials.forget(record.id);
-        self.reminders.learnt(link.now);
+        self.reminders.learnt(cx.now);
         for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
-            link.egress.refill(class);
+            interface.egress.refill(class);
         }
-        self.urgent_until = link.now + timers::URGENT_TIME;
+        self.urgent_until = cx.now + timers::URGENT_TIME;
         if let Content::Amendment(_) = record.content {
-            self.waking.note_amendment(link.now);
-            self.chain.take().into_iter().for_each(|listing| self.follow_chain(link, ledgers, listing));
+            self.waking.note_amendment(cx.now);
+            self.chain
+                .take()
+                .into_iter()
+                .for_each(|listing| self.follow_chain(cx, interface, ledgers, listing));
         }
         if is_rollback(record) {
-            self.burst.begin(link, replies::piece(ledgers, record, 0));
+            self.burst.begin(cx, interface, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
-            self.news.push((record.id.into(), link.now + timers::NEWS_LIFETIME));
+            self.news.push((record.id.into(), cx.now + timers::NEWS_LIFETIME));
         } else if ledgers.iter().any(|ledger| record.content.release() == Some(ledger.newest()))
-            && self.swarm.as_ref().is_none_or(|swarm| !swarm.is_active(link.now))
+            && self.swarm.as_ref().is_none_or(|swarm| !swarm.is_active(cx.now))
         {
-            self.swarm = ManifestSwarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
+            self.swarm = ManifestSwarm::join(cx, interface, Piece::of(record, ledgers.trust().fleet(), 0));
         }
         // A channel has little room for a crowd's inventories beside a burst. Hellos bring out any other difference.
-        if !(is_rollback(record) && link.radio.kind == RadioKind::Channel) {
-            self.trickle.disagree(link.now, &mut link.rng);
+        if !(is_rollback(record) && interface.radio.kind == RadioKind::Channel) {
+            self.trickle.disagree(cx.now, &mut cx.rng);
         }
     }
 
     /// Returns a record if this message completes one.
     pub fn handle(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledgers: &Ledgers,
         sender: BoatId,
         message: &Message,
     ) -> Option<Verified<Record>> {
         if let Some(class) = self.class_of(ledgers, message) {
-            link.egress.overheard(link.now, class, wire::size(std::slice::from_ref(message)));
+            interface.egress.overheard(cx.now, class, wire::size(std::slice::from_ref(message)));
         }
         match message {
-            Message::Hello(digest) if *digest != ledgers.digest() => self.heard_a_difference(link),
-            &Message::RollbackHash(hash) if self.doubt.reveals_a_rollback(link, ledgers, sender, hash) => {
-                self.heard_a_difference(link)
+            Message::Hello(digest) if *digest != ledgers.digest() => self.heard_a_difference(cx, interface),
+            &Message::RollbackHash(hash)
+                if self.doubt.reveals_a_rollback(cx, interface, ledgers, sender, hash) =>
+            {
+                self.heard_a_difference(cx, interface)
             }
-            Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
-            Message::Inventory(tags) => self.hear_inventory(link, ledgers, sender, tags),
+            Message::GradientAdvert(_) => self.burst.hear_hello(cx, interface, sender),
+            Message::Inventory(tags) => self.hear_inventory(cx, interface, ledgers, sender, tags),
             Message::OlderInventory(digest, tags) if *digest != inventory::older_digest(ledgers) => {
-                self.list_soon(link);
-                self.fetch_listed(link, ledgers, sender, tags);
+                self.list_soon(cx, interface);
+                self.fetch_listed(cx, interface, ledgers, sender, tags);
             }
             Message::Installed(versions) => {
-                self.answer_installed(link, ledgers, sender, TrackName::DEFAULT, versions)
+                self.answer_installed(cx, interface, ledgers, sender, TrackName::DEFAULT, versions)
             }
             Message::InstalledOnTracks(tracks) => {
                 for (track, versions) in tracks.iter().take(ledgers.iter().len() - 1) {
-                    self.answer_installed(link, ledgers, sender, *track, versions);
+                    self.answer_installed(cx, interface, ledgers, sender, *track, versions);
                 }
             }
             &Message::Challenge(challenge) if self.waking.is_sure() => {
-                self.witnesses.answer(link, ledgers, sender, challenge)
+                self.witnesses.answer(cx, interface, ledgers, sender, challenge)
             }
-            Message::Testimony(signed) => self.witnesses.hear(link, ledgers, signed),
-            Message::Chain { first, tags } => {
-                self.follow_chain(link, ledgers, chain::Listing { sender, first: *first, tags: tags.clone() })
-            }
+            Message::Testimony(signed) => self.witnesses.hear(cx, ledgers, signed),
+            Message::Chain { first, tags } => self.follow_chain(
+                cx,
+                interface,
+                ledgers,
+                chain::Listing { sender, first: *first, tags: tags.clone() },
+            ),
             Message::WantRecord { from, record, have } => {
-                self.hear_want(link, ledgers, sender, *from, *record, have)
+                self.hear_want(cx, interface, ledgers, sender, *from, (*record, have))
             }
             Message::Piece(piece) => match ledgers.record(piece.record) {
                 Some(record) => {
                     self.burst.overhear(message);
                     self.replies.overheard(ledgers, record, piece);
                 }
-                None => return self.take_piece(link, ledgers, sender, piece),
+                None => return self.take_piece(cx, interface, ledgers, sender, piece),
             },
             _ => {}
         }
         None
     }
 
-    fn follow_chain(&mut self, link: &mut Link, ledgers: &Ledgers, listing: chain::Listing) {
+    fn follow_chain(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        listing: chain::Listing,
+    ) {
         let Some(tag) = listing.next(ledgers) else { return };
         if self.partials.has_begun(tag) {
-            self.fetcher.begun.offered(link, listing.sender, tag);
+            self.fetcher.begun.offered(cx, interface, listing.sender, tag);
         } else {
-            self.fetcher.amendments.offered(link, listing.sender, tag);
+            self.fetcher.amendments.offered(cx, interface, listing.sender, tag);
         }
         self.chain = Some(listing);
     }
 
-    fn hear_inventory(&mut self, link: &mut Link, ledgers: &Ledgers, sender: BoatId, tags: &[RecordTag]) {
-        if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
-            && !must_pass_on_a_release(link, ledgers)
+    fn hear_inventory(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        sender: BoatId,
+        tags: &[RecordTag],
+    ) {
+        if interface.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
+            && !must_pass_on_a_release(cx, interface, ledgers)
         {
             self.trickle.agree();
         }
-        self.fetch_listed(link, ledgers, sender, tags);
+        self.fetch_listed(cx, interface, ledgers, sender, tags);
     }
 
-    fn fetch_listed(&mut self, link: &mut Link, ledgers: &Ledgers, sender: BoatId, tags: &[RecordTag]) {
+    fn fetch_listed(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        sender: BoatId,
+        tags: &[RecordTag],
+    ) {
         let mut has_room = true;
         for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
             if self.partials.has_begun(tag) {
-                self.fetcher.begun.offered(link, sender, tag);
+                self.fetcher.begun.offered(cx, interface, sender, tag);
             } else if has_room {
-                has_room = self.fetcher.listed.offered(link, sender, tag);
+                has_room = self.fetcher.listed.offered(cx, interface, sender, tag);
             }
         }
     }
 
     fn hear_want(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledgers: &Ledgers,
         asker: BoatId,
         provider: BoatId,
-        tag: RecordTag,
-        have: &BitSet,
+        (tag, have): (RecordTag, &BitSet),
     ) {
         let record = ledgers.record(tag);
-        if let Some(swarm) = self.swarm.as_mut().filter(|it| it.record() == tag && it.is_active(link.now)) {
+        if let Some(swarm) = self.swarm.as_mut().filter(|it| it.record() == tag && it.is_active(cx.now)) {
             let held = record.map_or_else(|| self.partials.held(tag), |it| BitSet::full(Piece::count(it)));
-            return self.replies.add_handful(link, asker, swarm, &held, have);
+            return self.replies.add_handful(interface, asker, swarm, &held, have);
         }
         match record {
-            Some(record) if provider == link.id => {
-                self.replies.add(link, asker, record, have, link.now < self.urgent_until)
+            Some(record) if provider == cx.id => {
+                self.replies.add(cx, interface, asker, record, have, cx.now < self.urgent_until)
             }
-            Some(record) if provider == asker => self.replies.volunteer(link, asker, record, have),
+            Some(record) if provider == asker => self.replies.volunteer(cx, interface, asker, record, have),
             Some(_) => {}
             // Nobody overhears an answer on links, but the asker may be in a swarm whose invitations missed this boat.
-            None if link.radio.kind == RadioKind::Links => {
+            None if interface.radio.kind == RadioKind::Links => {
                 if have.contains(0) && !self.partials.has_begun(tag) {
-                    self.fetcher.listed.offered(link, asker, tag);
+                    self.fetcher.listed.offered(cx, interface, asker, tag);
                 }
             }
-            None => self.fetcher.overheard_want(link, tag),
+            None => self.fetcher.overheard_want(cx, interface, tag),
         }
     }
 
     /// Sends the rollbacks of the versions that a neighbour has named: at once if there is air, and with the next hellos.
     fn answer_installed(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledgers: &Ledgers,
         asker: BoatId,
         track: TrackName,
@@ -292,9 +329,9 @@ impl Gossip {
             let Some(record) = ledger.rollback_of(version) else { continue };
             self.in_hellos.note_asked(record.id.into());
             // Anyone can ask, and every neighbour answers, so the share is charged for all of their answers.
-            let all_answers = 2 * record.bytes.len() * link.neighbours.count().max(1);
-            if link.egress.admit(link.now, Class::MissedRollback, all_answers) {
-                self.replies.add(link, asker, record, &BitSet::default(), false);
+            let all_answers = 2 * record.bytes.len() * interface.neighbours.count().max(1);
+            if interface.egress.admit(cx.now, Class::MissedRollback, all_answers) {
+                self.replies.add(cx, interface, asker, record, &BitSet::default(), false);
             }
         }
     }
@@ -314,7 +351,8 @@ impl Gossip {
 
     fn take_piece(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledgers: &Ledgers,
         sender: BoatId,
         piece: &Piece,
@@ -330,24 +368,24 @@ impl Gossip {
             Gain::Piece(slice) => {
                 let tag = piece.record;
                 if let Some(swarm) = self.swarm.as_mut().filter(|swarm| swarm.record() == tag) {
-                    swarm.note_new_piece(link.now);
+                    swarm.note_new_piece(cx.now);
                 } else if swarm::starts_with(&slice, ledgers) {
-                    self.swarm = ManifestSwarm::join(link, piece.clone());
+                    self.swarm = ManifestSwarm::join(cx, interface, piece.clone());
                 }
-                self.fetcher.progressed(link, sender, tag);
+                self.fetcher.progressed(cx, interface, sender, tag);
             }
         }
         None
     }
 
-    fn heard_a_difference(&mut self, link: &mut Link) {
-        self.reminders.heard_a_difference(link);
-        self.list_soon(link);
+    fn heard_a_difference(&mut self, cx: &mut Context, interface: &mut Interface) {
+        self.reminders.heard_a_difference(cx, interface);
+        self.list_soon(cx, interface);
     }
 
-    fn list_soon(&mut self, link: &mut Link) {
-        if self.trickle.has_slowed() && link.answers(ANSWERERS) {
-            self.trickle.disagree(link.now, &mut link.rng);
+    fn list_soon(&mut self, cx: &mut Context, interface: &Interface) {
+        if self.trickle.has_slowed() && interface.answers(cx, ANSWERERS) {
+            self.trickle.disagree(cx.now, &mut cx.rng);
         }
     }
 
@@ -367,129 +405,152 @@ impl Gossip {
     /// `greetings` share the regular hello's frame.
     pub fn poll(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledgers: &Ledgers,
         installed: &[&Installed],
         greetings: impl Iterator<Item = Message>,
     ) {
         let hello = Message::Hello(ledgers.digest());
-        let wait = if link.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
-        self.burst.poll(link, ledgers.digest());
-        if link.now >= self.witnesses.deadline() && installed.iter().all(|it| self.is_sure(link, it)) {
+        let wait = if cx.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
+        self.burst.poll(cx, interface, ledgers.digest());
+        if cx.now >= self.witnesses.deadline() && installed.iter().all(|it| self.is_sure(cx, it)) {
             self.witnesses.dismiss();
         }
-        self.witnesses.poll(link, ledgers);
-        if self.trickle.poll(link.now, &mut link.rng) {
-            self.news.retain(|&(_, until)| link.now < until);
+        self.witnesses.poll(cx, interface, ledgers);
+        if self.trickle.poll(cx.now, &mut cx.rng) {
+            self.news.retain(|&(_, until)| cx.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledgers.record(tag)) {
-                if link.egress.is_ready(link.now, Class::News) {
-                    link.send(Class::News, None, &[replies::piece(ledgers, record, 0), hello.clone()]);
+                if interface.egress.is_ready(cx.now, Class::News) {
+                    interface.send(
+                        cx,
+                        Class::News,
+                        None,
+                        &[replies::piece(ledgers, record, 0), hello.clone()],
+                    );
                 }
             }
             // An inventory that has no air is dropped, because Trickle will call for another if one is needed.
-            if link.egress.is_ready(link.now, Class::Inventory)
+            if interface.egress.is_ready(cx.now, Class::Inventory)
                 && (wait == Wait::No || self.listing.is_none())
             {
                 self.listing = Some(Turn::default());
             }
         }
-        if self.listing.take_if(|turn| turn.has_come(link, Class::Inventory, wait)).is_some() {
-            let lists = self.lists(link, ledgers, installed);
-            link.send(Class::Inventory, None, &lists);
+        if self.listing.take_if(|turn| turn.has_come(cx, interface, Class::Inventory, wait)).is_some() {
+            let lists = self.lists(cx, interface, ledgers, installed);
+            interface.send(cx, Class::Inventory, None, &lists);
         }
-        if self.reminders.poll(link) {
-            self.remind(link, ledgers, installed);
+        if self.reminders.poll(cx, interface) {
+            self.remind(cx, interface, ledgers, installed);
         }
-        if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
-            self.say_hello(link, ledgers, installed, greetings);
+        if cx.now >= self.hello_at && self.hello.has_come(cx, interface, Class::Hello, Wait::No) {
+            self.say_hello(cx, interface, ledgers, installed, greetings);
         }
-        self.fetcher.poll(link, &self.partials);
+        self.fetcher.poll(cx, interface, &self.partials);
         if let Some(swarm) = &mut self.swarm {
-            swarm.poll(link, &self.partials);
+            swarm.poll(cx, interface, &self.partials);
         }
-        self.replies.poll(link, ledgers, &self.partials, wait);
+        self.replies.poll(cx, interface, ledgers, &self.partials, wait);
     }
 
     fn say_hello(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledgers: &Ledgers,
         installed: &[&Installed],
         greetings: impl Iterator<Item = Message>,
     ) {
         // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
-        let is_bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
+        let is_bare = cx.sealer.keyring.generation() > Generation::FOUNDING && cx.rng.bool();
         let mut hello = vec![Message::Hello(ledgers.digest())];
         hello.extend(greetings.filter(|_| !is_bare));
         let mut hello =
-            rollbacks::with_hash(ledgers, hello, |hello| self.in_hellos.fill(link, ledgers, hello));
-        if inventory::is_level(link, ledgers) && !self.in_hellos.is_a_turn() {
+            rollbacks::with_hash(ledgers, hello, |hello| self.in_hellos.fill(cx, interface, ledgers, hello));
+        if inventory::is_level(interface, ledgers) && !self.in_hellos.is_a_turn() {
             hello.retain(|message| !matches!(message, Message::RollbackHash(_)));
         }
-        link.send(Class::Hello, None, &hello);
-        if let Some(piece) = self.in_hellos.amendment_piece(link, ledgers) {
-            link.send(Class::Hello, None, &[piece]);
+        interface.send(cx, Class::Hello, None, &hello);
+        if let Some(piece) = self.in_hellos.amendment_piece(cx, interface, ledgers) {
+            interface.send(cx, Class::Hello, None, &[piece]);
         }
         // What a liar may have kept off the air goes in a frame of its own. A hello can wait for a control slot, and a liar
         // can say where those are.
-        let mut starved = self.reminders.take_overdue(link, ledgers, installed);
+        let mut starved = self.reminders.take_overdue(cx, ledgers, installed);
         self.in_hellos.add_asked(ledgers, &mut starved);
         if !starved.is_empty() {
-            link.send(Class::Rollback, None, &starved);
+            interface.send(cx, Class::Rollback, None, &starved);
         }
-        self.hello_at = link.between(timers::HELLO_INTERVAL * 3 / 4, timers::HELLO_INTERVAL * 5 / 4);
+        self.hello_at = cx.between(timers::HELLO_INTERVAL * 3 / 4, timers::HELLO_INTERVAL * 5 / 4);
     }
 
     /// Sends the lists and some pieces unasked, in as few frames as they fit.
-    fn remind(&mut self, link: &mut Link, ledgers: &Ledgers, installed: &[&Installed]) {
-        let mut frame = self.lists(link, ledgers, installed);
-        for piece in reminders::sample(link, ledgers).into_iter().chain(self.reminders.in_turn(link, ledgers))
-        {
+    fn remind(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        installed: &[&Installed],
+    ) {
+        let mut frame = self.lists(cx, interface, ledgers, installed);
+        for piece in reminders::sample(cx, ledgers).into_iter().chain(self.reminders.in_turn(cx, ledgers)) {
             if !frame.contains(&piece) {
                 frame.push(piece);
             }
             if !wire::fits(&frame) {
                 let next = frame.split_off(frame.len() - 1);
-                link.send(Class::Reminder, None, &std::mem::replace(&mut frame, next));
+                interface.send(cx, Class::Reminder, None, &std::mem::replace(&mut frame, next));
             }
         }
-        link.send(Class::Reminder, None, &frame);
+        interface.send(cx, Class::Reminder, None, &frame);
     }
 
-    fn lists(&mut self, link: &mut Link, ledgers: &Ledgers, installed: &[&Installed]) -> Vec<Message> {
+    fn lists(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        ledgers: &Ledgers,
+        installed: &[&Installed],
+    ) -> Vec<Message> {
         let mut lists = vec![Message::Hello(ledgers.digest())];
-        lists.extend(chain::listing(link, ledgers));
+        lists.extend(chain::listing(cx, ledgers));
         lists.extend(rollbacks::name_installed(ledgers, installed));
-        lists.push(self.inventory.next_message(link, ledgers));
+        lists.push(self.inventory.next_message(interface, ledgers));
         rollbacks::with_hash(ledgers, lists, |lists| {
-            rollbacks::name_installed_on_tracks(link, ledgers, installed, lists);
-            inventory::add_older(link, ledgers, lists);
+            rollbacks::name_installed_on_tracks(cx, ledgers, installed, lists);
+            inventory::add_older(cx, ledgers, lists);
             InHellos::add_newest(ledgers, lists);
         })
     }
 
     /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.
-    pub fn is_sure(&self, link: &Link, installed: &Installed) -> bool {
+    pub fn is_sure(&self, cx: &Context, installed: &Installed) -> bool {
         let is_safe = installed.sound().all(Release::is_factory);
-        link.id.is_shore() || is_safe || self.waking.may_load()
+        cx.id.is_shore() || is_safe || self.waking.may_load()
     }
 
     /// Whether only shore could tell this boat more, and may be in range. No boat that it hears has a way to shore of
     /// its own, and none is withholding its agreement.
-    pub fn may_be_in_a_fade(&self, link: &Link) -> bool {
-        link.neighbours.iter().filter(|&(boat, _)| !boat.is_shore()).all(|(_, it)| {
-            let has_a_way = it.hops < UNREACHABLE && it.hops <= link.neighbours.hops();
-            let differs = link.now - it.greeted_at < timers::FRESH_DIGEST && self.doubt.differs(it);
+    pub fn may_be_in_a_fade(&self, cx: &Context, interface: &Interface) -> bool {
+        interface.neighbours.iter().filter(|&(boat, _)| !boat.is_shore()).all(|(_, it)| {
+            let has_a_way = it.hops < UNREACHABLE && it.hops <= interface.neighbours.hops();
+            let differs = cx.now - it.greeted_at < timers::FRESH_DIGEST && self.doubt.differs(it);
             !has_a_way && !differs
         })
     }
 
-    pub fn try_to_wake(&mut self, link: &Link, ledgers: &Ledgers) {
+    pub fn try_to_wake(&mut self, cx: &Context, interface: &Interface, ledgers: &Ledgers) {
         if !self.waking.may_advance() {
-            let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
+            let agrees = interface.neighbours.count() > 0 && !self.in_doubt(cx, interface);
             let has_witnesses =
                 self.witnesses.bear_out(ledgers) && !self.witnesses.any_differs(|it| self.doubt.is_own(it));
-            self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some(), has_witnesses);
+            self.waking.review(
+                cx.now,
+                agrees,
+                interface.neighbours.get(BoatId::SHORE).is_some(),
+                has_witnesses,
+            );
         }
     }
 }

@@ -12,9 +12,10 @@ use driftnet_release::{Record, Verified};
 
 use super::{chain, inventory::newest_first, is_rollback, replies, rollbacks, timers};
 use crate::{
+    air::{Class, Interface, Turn, Wait},
+    context::Context,
     install::Installed,
     ledger::Ledgers,
-    link::{Class, Link, Turn, Wait},
     wire::{self, Message, Piece},
 };
 
@@ -54,13 +55,14 @@ impl Reminders {
     }
 
     /// Call for each digest that is unlike this boat's.
-    pub fn heard_a_difference(&mut self, link: &mut Link) {
-        let next_at = self.next_at.filter(|&at| link.now - at < timers::DIFFERENCE_TIMEOUT);
-        if next_at.is_none_or(|at| link.now >= at) {
-            self.next_at = Some(link.between(period(link), period(link) * 3 / 2));
+    pub fn heard_a_difference(&mut self, cx: &mut Context, interface: &mut Interface) {
+        let next_at = self.next_at.filter(|&at| cx.now - at < timers::DIFFERENCE_TIMEOUT);
+        if next_at.is_none_or(|at| cx.now >= at) {
+            self.next_at = Some(cx.between(period(interface), period(interface) * 3 / 2));
             self.age = if next_at.is_some() { self.age + 1 } else { 0 };
-            if next_at.is_some() && link.egress.is_ready(link.now, Class::Reminder) {
-                self.turn.get_or_insert_with(|| Turn::after(link.egress.spread(link.now, Class::Reminder)));
+            if next_at.is_some() && interface.egress.is_ready(cx.now, Class::Reminder) {
+                self.turn
+                    .get_or_insert_with(|| Turn::after(interface.egress.spread(cx.now, Class::Reminder)));
             }
         }
         self.is_overdue |= self.age >= OVERDUE;
@@ -69,7 +71,7 @@ impl Reminders {
     /// A short reminder, if the full ones are in vain. The largest crowd can afford one with each hello.
     pub fn take_overdue(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
         ledgers: &Ledgers,
         installed: &[&Installed],
     ) -> Vec<Message> {
@@ -80,7 +82,7 @@ impl Reminders {
         let inventory = Some(Message::Inventory(newest.collect()));
         let lists = [rollbacks::name_installed(ledgers, installed), chain::latest(ledgers, NAMED), inventory];
         let mut frame = lists.into_iter().flatten().collect();
-        rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut frame);
+        rollbacks::name_installed_on_tracks(cx, ledgers, installed, &mut frame);
         frame
     }
 
@@ -89,19 +91,19 @@ impl Reminders {
     }
 
     /// Whether to send a reminder now.
-    pub fn poll(&mut self, link: &mut Link) -> bool {
-        self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some()
+    pub fn poll(&mut self, cx: &Context, interface: &mut Interface) -> bool {
+        self.turn.take_if(|turn| turn.has_come(cx, interface, Class::Reminder, Wait::ForSlot)).is_some()
     }
 
     /// A piece each of the next records in turn, as many as fit in a frame. There are none while the difference is young.
-    pub fn in_turn(&mut self, link: &mut Link, ledgers: &Ledgers) -> Vec<Message> {
+    pub fn in_turn(&mut self, cx: &mut Context, ledgers: &Ledgers) -> Vec<Message> {
         let mut frame = Vec::new();
         if self.age <= YOUNG_REMINDERS {
             return frame;
         }
         let records = newest_first(ledgers);
         for record in records.iter().cycle().skip(self.next_in_turn).take(records.len()) {
-            frame.push(replies::piece(ledgers, record, link.rng.u16(..Piece::count(record))));
+            frame.push(replies::piece(ledgers, record, cx.rng.u16(..Piece::count(record))));
             if !wire::fits(&frame) {
                 frame.pop();
                 break;
@@ -113,8 +115,8 @@ impl Reminders {
 }
 
 /// A cap stretches a reminder's waits, but by no more than four times.
-fn period(link: &Link) -> Duration {
-    link.radio.stretched(timers::REMINDER_INTERVAL).min(timers::REMINDER_INTERVAL * 4)
+fn period(interface: &Interface) -> Duration {
+    interface.radio.stretched(timers::REMINDER_INTERVAL).min(timers::REMINDER_INTERVAL * 4)
 }
 
 /// Newest first.
@@ -123,13 +125,13 @@ fn manifests_and_stages(ledgers: &Ledgers) -> Vec<&Verified<Record>> {
 }
 
 /// A piece of an amendment, a manifest or a stage. The newer is the likelier.
-pub(super) fn sample(link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
+pub(super) fn sample(cx: &mut Context, ledgers: &Ledgers) -> Option<Message> {
     let (others, amendments) =
         (manifests_and_stages(ledgers), Vec::from_iter(ledgers.amendments().into_iter().rev()));
     let newest_first =
-        if others.is_empty() || !amendments.is_empty() && link.rng.bool() { amendments } else { others };
+        if others.is_empty() || !amendments.is_empty() && cx.rng.bool() { amendments } else { others };
     let most_bits = newest_first.len().checked_next_power_of_two()?.ilog2();
-    let among = newest_first.len().min(1 << link.rng.u32(most_bits.min(1)..=most_bits));
-    let record = link.rng.choice(&newest_first[..among])?;
-    Some(replies::piece(ledgers, record, link.rng.u16(..Piece::count(record))))
+    let among = newest_first.len().min(1 << cx.rng.u32(most_bits.min(1)..=most_bits));
+    let record = cx.rng.choice(&newest_first[..among])?;
+    Some(replies::piece(ledgers, record, cx.rng.u16(..Piece::count(record))))
 }

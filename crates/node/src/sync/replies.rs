@@ -14,8 +14,9 @@ use super::{
     swarm::{ManifestSwarm, handful},
 };
 use crate::{
+    air::{Class, Interface, Turn, Wait},
+    context::Context,
     ledger::Ledgers,
-    link::{Class, Link, Turn, Wait},
     wire::{MAX_DATAGRAM, Message, Piece, RecordTag},
 };
 
@@ -54,7 +55,8 @@ impl Replies {
     /// Answers a want that is for this boat.
     pub fn add(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &Interface,
         asker: BoatId,
         record: &Verified<Record>,
         have: &BitSet,
@@ -64,40 +66,48 @@ impl Replies {
         let is_crowded_out = self.queue.len() == MAX_QUEUED && Piece::count(record) > 1;
         // A thief of an online key can keep new records spreading, and must not hold up its own rotation.
         if is_crowded_out && (!is_spreading || matches!(record.content, Content::Amendment(_))) {
-            link.rng.shuffle(&mut numbers);
+            cx.rng.shuffle(&mut numbers);
             for &number in numbers.iter().take(DISPLACED) {
-                let (reply, place) = (Reply::new(link, asker, record, number), link.rng.usize(..MAX_QUEUED));
+                let (reply, place) =
+                    (Reply::new(interface, asker, record, number), cx.rng.usize(..MAX_QUEUED));
                 if !self.queue.contains(&reply) && !self.queue[place].is_rollback {
                     self.queue[place] = reply;
                 }
             }
         } else {
             numbers.into_iter().for_each(|number| {
-                self.enqueue(Reply::new(link, asker, record, number), Piece::count(record) == 1)
+                self.enqueue(Reply::new(interface, asker, record, number), Piece::count(record) == 1)
             });
         }
     }
 
     /// Answers a want that is for anyone. One piece is enough to show the asker whom to ask.
-    pub fn volunteer(&mut self, link: &mut Link, asker: BoatId, record: &Verified<Record>, have: &BitSet) {
-        if link.answers(VOLUNTEERS)
-            && let Some(number) = link.rng.choice(lacking(record, have))
+    pub fn volunteer(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        asker: BoatId,
+        record: &Verified<Record>,
+        have: &BitSet,
+    ) {
+        if interface.answers(cx, VOLUNTEERS)
+            && let Some(number) = cx.rng.choice(lacking(record, have))
         {
-            self.enqueue(Reply::new(link, asker, record, number), true);
+            self.enqueue(Reply::new(interface, asker, record, number), true);
         }
     }
 
     /// Answers a want for the swarm's record, unless the answer would be stale by its turn. The asker then tries elsewhere.
     pub fn add_handful(
         &mut self,
-        link: &Link,
+        interface: &Interface,
         asker: BoatId,
         swarm: &mut ManifestSwarm,
         held: &BitSet,
         have: &BitSet,
     ) {
-        if self.queue.len() <= handful(link) && self.queue.iter().all(|reply| reply.to != Some(asker)) {
-            for number in swarm.hand_out(link, held, have) {
+        if self.queue.len() <= handful(interface) && self.queue.iter().all(|reply| reply.to != Some(asker)) {
+            for number in swarm.hand_out(interface, held, have) {
                 self.enqueue(
                     Reply { to: Some(asker), record: swarm.record(), number, is_rollback: false },
                     false,
@@ -138,25 +148,38 @@ impl Replies {
     }
 
     /// A rollback never waits for a control slot, whatever `wait` says.
-    pub fn poll(&mut self, link: &mut Link, ledgers: &Ledgers, partials: &Partials, wait: Wait) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        partials: &Partials,
+        wait: Wait,
+    ) {
         let wait = if self.queue.front().is_some_and(|reply| reply.is_rollback) { Wait::No } else { wait };
-        if link.now >= self.deadline()
-            && self.turn.has_come(link, Class::Reply, wait)
+        if cx.now >= self.deadline()
+            && self.turn.has_come(cx, interface, Class::Reply, wait)
             && let Some(reply) = self.queue.pop_front()
             && let Some(piece) = reply.piece(ledgers, partials)
         {
-            let airtime = link.radio.airtime(if piece.count == 1 { piece.bytes.len() } else { MAX_DATAGRAM });
+            let airtime =
+                interface.radio.airtime(if piece.count == 1 { piece.bytes.len() } else { MAX_DATAGRAM });
             let frames =
                 if reply.to.is_none() && piece.count > LONG_RECORD_PIECES { MAX_GAP_FRAMES } else { 1 };
-            link.send(Class::Reply, reply.to, &[Message::Piece(piece), Message::Hello(ledgers.digest())]);
-            self.next_at = link.between(airtime, airtime * frames);
+            interface.send(
+                cx,
+                Class::Reply,
+                reply.to,
+                &[Message::Piece(piece), Message::Hello(ledgers.digest())],
+            );
+            self.next_at = cx.between(airtime, airtime * frames);
         }
     }
 }
 
 impl Reply {
-    fn new(link: &Link, asker: BoatId, record: &Verified<Record>, number: u16) -> Self {
-        let to = (link.egress.listeners() == 1).then_some(asker);
+    fn new(interface: &Interface, asker: BoatId, record: &Verified<Record>, number: u16) -> Self {
+        let to = (interface.egress.listeners() == 1).then_some(asker);
         Self { to, record: record.id.into(), number, is_rollback: is_rollback(record) }
     }
 

@@ -11,8 +11,9 @@ use driftnet_release::{BitSet, Slice};
 
 use super::{partials::Partials, timers};
 use crate::{
+    air::{Class, Interface},
+    context::Context,
     ledger::Ledgers,
-    link::{Class, Link},
     wire::{Message, Piece, RecordTag},
 };
 
@@ -33,14 +34,14 @@ pub(super) struct ManifestSwarm {
 
 impl ManifestSwarm {
     /// `None` where one copy serves every neighbour, or where there is no air for spreading news unasked.
-    pub fn join(link: &mut Link, first: Piece) -> Option<Self> {
-        let pays = link.radio.kind == RadioKind::Links && link.egress.is_ready(link.now, Class::News);
-        let next = pays.then(|| link.rng.u16(..first.count))?;
+    pub fn join(cx: &mut Context, interface: &Interface, first: Piece) -> Option<Self> {
+        let pays = interface.radio.kind == RadioKind::Links && interface.egress.is_ready(cx.now, Class::News);
+        let next = pays.then(|| cx.rng.u16(..first.count))?;
         Some(Self {
             first,
             has_invited: false,
-            ends_at: link.now + timers::SWARM_TIMEOUT,
-            ask_at: link.now,
+            ends_at: cx.now + timers::SWARM_TIMEOUT,
+            ask_at: cx.now,
             next,
         })
     }
@@ -61,10 +62,10 @@ impl ManifestSwarm {
     }
 
     /// The pieces for an asker that has those in `have`. The first piece goes first, since it lets the asker join.
-    pub fn hand_out(&mut self, link: &Link, held: &BitSet, have: &BitSet) -> Vec<u16> {
+    pub fn hand_out(&mut self, interface: &Interface, held: &BitSet, have: &BitSet) -> Vec<u16> {
         let mut numbers = Vec::from_iter(held.without(have));
         numbers.sort_by_key(|&number| (number > 0, number < self.next));
-        numbers.truncate(handful(link));
+        numbers.truncate(handful(interface));
         self.next = numbers.last().map_or(self.next, |last| last + 1);
         numbers
     }
@@ -73,33 +74,33 @@ impl ManifestSwarm {
         self.ask_at
     }
 
-    pub fn poll(&mut self, link: &mut Link, partials: &Partials) {
-        if link.now < self.ask_at {
+    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface, partials: &Partials) {
+        if cx.now < self.ask_at {
             return;
         }
         if !mem::replace(&mut self.has_invited, true) {
-            self.invite(link);
+            self.invite(cx, interface);
         }
         let have = partials.held(self.record());
-        let lacks_pieces = !have.is_empty() && self.is_active(link.now);
-        self.ask_at = if lacks_pieces { link.now + gap(link) } else { Time::NEVER };
+        let lacks_pieces = !have.is_empty() && self.is_active(cx.now);
+        self.ask_at = if lacks_pieces { cx.now + gap(interface) } else { Time::NEVER };
         if lacks_pieces
-            && link.egress.is_ready(link.now, Class::WantRest)
-            && let Some(to) = link.neighbours.draw_source(&mut link.rng)
+            && interface.egress.is_ready(cx.now, Class::WantRest)
+            && let Some(to) = interface.neighbours.draw_source(&mut cx.rng)
         {
-            let want = Message::WantRecord { from: link.id, record: self.record(), have };
-            link.send(Class::WantRest, Some(to), &[want]);
+            let want = Message::WantRecord { from: cx.id, record: self.record(), have };
+            interface.send(cx, Class::WantRest, Some(to), &[want]);
         }
     }
 
     /// Boats further from shore come first. A lone neighbour gets every invitation, since any of them may be lost.
-    fn invite(&self, link: &mut Link) {
-        let boats = link.neighbours.iter().map(|(boat, _)| boat);
-        let mut boats = Vec::from_iter(boats.filter(|&boat| !link.neighbours.is_nearer(boat)));
-        link.rng.shuffle(&mut boats);
-        boats.sort_by_key(|&boat| !link.neighbours.is_further_out(boat));
+    fn invite(&self, cx: &mut Context, interface: &mut Interface) {
+        let boats = interface.neighbours.iter().map(|(boat, _)| boat);
+        let mut boats = Vec::from_iter(boats.filter(|&boat| !interface.neighbours.is_nearer(boat)));
+        cx.rng.shuffle(&mut boats);
+        boats.sort_by_key(|&boat| !interface.neighbours.is_further_out(boat));
         for to in boats.into_iter().cycle().take(INVITATIONS) {
-            link.send(Class::News, Some(to), &[Message::Piece(self.first.clone())]);
+            interface.send(cx, Class::News, Some(to), &[Message::Piece(self.first.clone())]);
         }
     }
 }
@@ -111,10 +112,10 @@ pub(super) fn starts_with(slice: &Slice, ledgers: &Ledgers) -> bool {
 }
 
 /// The time between two wants. A full answer to each would just fill the radio.
-fn gap(link: &Link) -> Duration {
-    timers::MIN_SWARM_INTERVAL.max(link.radio.airtime(MAX_DATAGRAM) * MIN_HANDFUL)
+fn gap(interface: &Interface) -> Duration {
+    timers::MIN_SWARM_INTERVAL.max(interface.radio.airtime(MAX_DATAGRAM) * MIN_HANDFUL)
 }
 
-pub(super) fn handful(link: &Link) -> usize {
-    gap(link).div_duration_f64(link.radio.airtime(MAX_DATAGRAM)).round() as usize
+pub(super) fn handful(interface: &Interface) -> usize {
+    gap(interface).div_duration_f64(interface.radio.airtime(MAX_DATAGRAM)).round() as usize
 }

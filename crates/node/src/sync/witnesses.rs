@@ -11,8 +11,9 @@ use driftnet_release::{BoatId, Secret, Testimony, role};
 
 use super::{rollbacks, timers};
 use crate::{
+    air::{Class, Interface},
+    context::Context,
     ledger::Ledgers,
-    link::{Class, Link},
     wire::{Digest, Message},
 };
 
@@ -32,9 +33,9 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(link: &mut Link, key: Secret<role::Boat>, licence: Bytes) -> Self {
-        let ask_at = Some(link.between(timers::CHALLENGE_INTERVAL / 4, timers::CHALLENGE_INTERVAL));
-        Self { key, licence, challenge: link.rng.u64(..), ask_at, digests: BTreeMap::new() }
+    pub fn new(cx: &mut Context, key: Secret<role::Boat>, licence: Bytes) -> Self {
+        let ask_at = Some(cx.between(timers::CHALLENGE_INTERVAL / 4, timers::CHALLENGE_INTERVAL));
+        Self { key, licence, challenge: cx.rng.u64(..), ask_at, digests: BTreeMap::new() }
     }
 
     /// Whether enough stations have signed for the records that this boat holds.
@@ -50,46 +51,54 @@ impl Witnesses {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, link: &mut Link, ledgers: &Ledgers) {
-        if link.now < self.deadline() {
+    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface, ledgers: &Ledgers) {
+        if cx.now < self.deadline() {
             return;
         }
-        if !self.bear_out(ledgers) && link.egress.is_ready(link.now, Class::Witness) {
-            link.send(
+        if !self.bear_out(ledgers) && interface.egress.is_ready(cx.now, Class::Witness) {
+            interface.send(
+                cx,
                 Class::Witness,
                 None,
                 &[Message::Hello(ledgers.digest()), Message::Challenge(self.challenge)],
             );
         }
         self.ask_at =
-            Some(link.between(timers::CHALLENGE_INTERVAL * 3 / 4, timers::CHALLENGE_INTERVAL * 5 / 4));
+            Some(cx.between(timers::CHALLENGE_INTERVAL * 3 / 4, timers::CHALLENGE_INTERVAL * 5 / 4));
     }
 
     /// Call only if this station is sure of its own records.
-    pub fn answer(&self, link: &mut Link, ledgers: &Ledgers, asker: BoatId, challenge: u64) {
+    pub fn answer(
+        &self,
+        cx: &mut Context,
+        interface: &mut Interface,
+        ledgers: &Ledgers,
+        asker: BoatId,
+        challenge: u64,
+    ) {
         // The way must not lead through the asker, which has been off.
-        let has_a_way = link.id.is_shore()
-            || link
+        let has_a_way = cx.id.is_shore()
+            || interface
                 .neighbours
                 .iter()
-                .any(|(boat, it)| boat != asker && it.hops < link.neighbours.hops().min(UNREACHABLE));
+                .any(|(boat, it)| boat != asker && it.hops < interface.neighbours.hops().min(UNREACHABLE));
         if has_a_way
-            && crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count())
-            && link.egress.is_ready(link.now, Class::Witness)
+            && crowd::speaks(&mut cx.rng, ANSWERERS, interface.neighbours.count())
+            && interface.egress.is_ready(cx.now, Class::Witness)
         {
             let testimony =
                 Testimony { challenge, digest: ledgers.digest().0, licence: self.licence.clone() };
             let signed = Message::Testimony(testimony.sign(&self.key, ledgers.trust()));
             let answer =
                 rollbacks::with_hash(ledgers, vec![Message::Hello(ledgers.digest()), signed], |_| {});
-            link.send(Class::Witness, Some(asker), &answer);
+            interface.send(cx, Class::Witness, Some(asker), &answer);
         }
     }
 
-    pub fn hear(&mut self, link: &Link, ledgers: &Ledgers, signed: &[u8]) {
+    pub fn hear(&mut self, cx: &Context, ledgers: &Ledgers, signed: &[u8]) {
         if self.ask_at.is_some()
             && let Ok((station, testimony)) = Testimony::verify(signed, self.challenge, ledgers.trust())
-            && station != link.id
+            && station != cx.id
         {
             self.digests.insert(station, Digest(testimony.digest));
         }

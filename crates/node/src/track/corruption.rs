@@ -56,28 +56,28 @@ impl Track {
         release: &Release,
         result: Result<Repairs, JobError>,
     ) {
-        let Shared { link, out, ledger, .. } = shared;
+        let Shared { cx, out, ledger, .. } = shared;
         let timeout =
             if self.is_reverting() { timers::REVERT_READ_ERROR_TIMEOUT } else { timers::READ_ERROR_TIMEOUT };
-        match self.read_errors.judge(link.now, timeout, release, result) {
+        match self.read_errors.judge(cx.now, timeout, release, result) {
             Ok(repairs) => note_repairs(out, release, repairs),
             Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
-                return self.activator.handle_unverified(link.now, out, &error);
+                return self.activator.handle_unverified(cx.now, out, &error);
             }
             Err(_) => self.installed.found_damaged(out, release),
         }
-        self.activator.handle_verified(link.now, out, ledger, &mut self.installed, release);
+        self.activator.handle_verified(cx.now, out, ledger, &mut self.installed, release);
     }
 
     pub(super) fn handle_factory_verified(&mut self, shared: &mut Shared, result: Result<Repairs, JobError>) {
         let factory = shared.ledger.factory().clone();
-        let (installed, Shared { link, out, .. }) = (&mut self.installed, &mut *shared);
+        let (installed, Shared { cx, out, .. }) = (&mut self.installed, &mut *shared);
         if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
             installed.found_damaged(out, &factory);
         }
         if result.is_ok() && !installed.has(&factory) {
-            installed.add(&factory, link.now);
-            self.builder.look_again(link.now);
+            installed.add(&factory, cx.now);
+            self.builder.look_again(cx.now);
             out.event(Event::Built { version: factory.version });
         }
         self.handle_verified(shared, &factory, result);
@@ -89,8 +89,8 @@ impl Track {
         scrub: Scrub,
         result: Result<Repairs, JobError>,
     ) {
-        let (Self { installed, scrubber, .. }, Shared { link, out, table, .. }) = (&mut *self, shared);
-        match (&scrub, scrubber.handle_done(link.now, &scrub, result)) {
+        let (Self { installed, scrubber, .. }, Shared { cx, out, table, .. }) = (&mut *self, shared);
+        match (&scrub, scrubber.handle_done(cx.now, &scrub, result)) {
             (Scrub::Chunks(release, ..), Ok(repairs)) => note_repairs(out, release, repairs),
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
                 table.lose(out, release, Part::Delta, gaps.iter())

@@ -9,16 +9,16 @@ impl Track {
     /// The `health` command has ended. `metrics` is empty if it failed or hung, and `None` if it could not be run.
     pub fn handle_sample(&mut self, shared: &mut Shared, metrics: Option<&[(&str, f64)]>) {
         let Self { installed, activator, monitor: Some(monitor), .. } = self else { return };
-        let Shared { link, ledger, .. } = shared;
+        let Shared { cx, ledger, .. } = shared;
         if let Some(metrics) = metrics {
             if !activator.is_changing() && !monitor.is_probing() {
                 self.retries.unscored = metrics.is_empty();
             }
-            activator.handle_sample(link.now, !metrics.is_empty());
+            activator.handle_sample(cx.now, !metrics.is_empty());
         }
         let has_way_back = activator.running().is_some_and(|running| installed.has_way_back(ledger, running));
-        let may_leave = has_way_back && activator.held_for(link.now).is_zero();
-        monitor.handle_sample(link, activator, metrics, may_leave);
+        let may_leave = has_way_back && activator.held_for(cx.now).is_zero();
+        monitor.handle_sample(cx, activator, metrics, may_leave);
     }
 
     pub fn set_diagnosis(&mut self, diagnosis: Diagnosis) {
@@ -42,33 +42,32 @@ impl Track {
         let Self { installed, activator, monitor: Some(monitor), reporter: Some(reporter), .. } = self else {
             return;
         };
-        let Shared { link, out, ledgers, ledger, gossip, table, router } = shared;
+        let Shared { cx, interface, out, ledgers, ledger, gossip, table, router } = shared;
         if self.only_relays {
-            reporter.report_as_relay(link, ledger, router);
-            return monitor.save(link.now, out);
+            reporter.report_as_relay(cx, interface, ledger, router);
+            return monitor.save(cx.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;
-        monitor.review(link, out, activator);
+        monitor.review(cx, interface, out, activator);
         activator.running().into_iter().for_each(|running| reporter.note_running(out, running.version));
         // A report usually waits for the first load, or it would say only that nothing is known to run. But the version
         // on trial may restart the boat before then, time after time.
         let last_ran = installed.last_known_good(ledger);
-        let is_on_trial =
-            || ledger.on_trial_for(link.id).is_some_and(|(release, _)| last_ran == Some(release));
+        let is_on_trial = || ledger.on_trial_for(cx.id).is_some_and(|(release, _)| last_ran == Some(release));
         let is_due = match activator.may_load() {
             _ if self.asking_since.is_some() => true,
-            _ if reporter.is_restarting() && Reporter::has_way(link, router) => true,
-            true => !activator.is_at_first_load(link.now),
+            _ if reporter.is_restarting() && Reporter::has_way(cx, interface, router) => true,
+            true => !activator.is_at_first_load(cx.now),
             false => gossip.awake() && is_on_trial(),
         };
         if is_due {
-            let mut state = reports::state(link, ledger, installed, table, activator, monitor);
+            let mut state = reports::state(cx, ledger, installed, table, activator, monitor);
             state.waiting = self.asking_since.map(|_| Waiting::Shore).or(state.waiting);
-            let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
-            let next = installed.targets(ledger, link.id).next().map(|release| release.version);
+            let health = monitor.health(cx.now, activator, last_ran.map(|release| release.version));
+            let next = installed.targets(ledger, cx.id).next().map(|release| release.version);
             let bound_for = next.filter(|&next| next != state.newest);
             let health = Health { shore_hold: self.shore_hold.confirmed(), bound_for, ..health };
-            reporter.report(link, (ledgers, ledger), router, monitor, state, health);
+            reporter.report(cx, interface, (ledgers, ledger), router, monitor, (state, health));
         }
     }
 }

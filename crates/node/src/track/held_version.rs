@@ -15,7 +15,7 @@ impl Track {
     }
 
     /// Call before the activator chooses a version.
-    pub(super) fn review_held_version(&mut self, Shared { link, ledger, gossip, .. }: &mut Shared) {
+    pub(super) fn review_held_version(&mut self, Shared { cx, ledger, gossip, .. }: &mut Shared) {
         let Self { installed, activator, hold_began_on, lease_began_on, .. } = self;
         // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
         let is_live = |&version: &Version| {
@@ -24,7 +24,7 @@ impl Track {
         };
         let held_on = installed.held_on.filter(is_live);
         let running = activator.running().map(|it| it.version).filter(is_live);
-        installed.held_on = if activator.held_for(link.now).is_zero() {
+        installed.held_on = if activator.held_for(cx.now).is_zero() {
             // At a start, the holds may still be on their way from the disks.
             let is_over = activator.may_load() && !gossip.waking.awaits_a_place;
             hold_began_on.take_if(|_| is_over);

@@ -35,7 +35,7 @@ impl Track {
     /// waits for that job, so that a review should follow.
     pub fn handle_done(&mut self, shared: &mut Shared, done: Done) -> bool {
         let Self { installed, builder, activator, .. } = self;
-        let (now, out) = (shared.link.now, &mut *shared.out);
+        let (now, out) = (shared.cx.now, &mut *shared.out);
         match done {
             Done::Build(_, result) => {
                 if let Some(damage) = builder.handle_built(now, out, installed, result) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
 
-use crate::link::Link;
+use crate::{air::Interface, context::Context};
 
 /// A list that is this far behind its stage has been lost. The wait doubles with each hello.
 const PATIENCE: Duration = seconds(2);
@@ -20,17 +20,18 @@ pub(super) struct LostList {
 
 impl LostList {
     /// Whether to bring the next hello forward. `is_awaited` says that a switch is due but for the list.
-    pub fn needs_a_hello(&mut self, link: &Link, is_awaited: bool) -> bool {
-        let nearer = || link.neighbours.iter().filter(|(_, it)| it.hops < link.neighbours.hops()).count();
-        if !is_awaited || link.radio.is_capped() || nearer() != 1 {
+    pub fn needs_a_hello(&mut self, cx: &Context, interface: &Interface, is_awaited: bool) -> bool {
+        let nearer =
+            || interface.neighbours.iter().filter(|(_, it)| it.hops < interface.neighbours.hops()).count();
+        if !is_awaited || interface.radio.is_capped() || nearer() != 1 {
             *self = Self::default();
             return false;
         }
-        let waited = link.now - *self.since.get_or_insert(link.now);
+        let waited = cx.now - *self.since.get_or_insert(cx.now);
         let is_due =
-            self.hellos < MOST_HELLOS && waited >= link.radio.stretched(PATIENCE) * (1 << self.hellos);
+            self.hellos < MOST_HELLOS && waited >= interface.radio.stretched(PATIENCE) * (1 << self.hellos);
         self.hellos += u32::from(is_due);
         // One answer serves a whole crowd, of which some boat is always about to say hello.
-        is_due && link.neighbours.iter().all(|(_, it)| it.hops != link.neighbours.hops())
+        is_due && interface.neighbours.iter().all(|(_, it)| it.hops != interface.neighbours.hops())
     }
 }

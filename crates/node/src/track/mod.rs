@@ -21,11 +21,12 @@ use driftnet_store::{Contents, Mark};
 pub(crate) use self::versions::Demand;
 pub use self::{holds::CrewsHold, status::Activity};
 use crate::{
+    air::Interface,
     chunks::ChunkTable,
+    context::Context,
     install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
     instructions::ShoreHold,
     ledger::{Ledger, Ledgers},
-    link::Link,
     output::{Answer, Hook, Outputs},
     reports::{Monitor, Reporter},
     retention::Retention,
@@ -35,7 +36,8 @@ use crate::{
 
 /// The parts of a station that all of its tracks use.
 pub(crate) struct Shared<'a, 'ledger> {
-    pub link: &'a mut Link,
+    pub cx: &'a mut Context,
+    pub interface: &'a mut Interface,
     pub out: &'a mut Outputs,
     pub ledgers: &'ledger Ledgers,
     /// The ledger of the track that is being called.
@@ -84,29 +86,28 @@ pub(crate) struct Track {
 impl Track {
     /// Takes up where the disk's `contents` say that the last run left off.
     pub fn new(
-        link: &Link,
+        cx: &Context,
+        interface: &Interface,
         out: &mut Outputs,
         ledger: &Ledger,
         contents: &Contents,
-        retention: Retention,
-        sample_every: Option<Duration>,
+        (retention, sample_every): (Retention, Option<Duration>),
         mut reporter: Option<Reporter>,
     ) -> Self {
-        let (now, at_shore) = (link.now, link.id.is_shore());
+        let (now, at_shore) = (cx.now, cx.id.is_shore());
         let mut installed = Installed::new(contents, retention.versions);
-        let monitor = (!at_shore).then(|| Monitor::new(link, sample_every, ledger, contents, &mut installed));
-        let only_relays =
-            !(at_shore || contents.has_run || ledger.trust().is_run_by(ledger.track(), link.id));
+        let monitor = (!at_shore).then(|| Monitor::new(cx, sample_every, ledger, contents, &mut installed));
+        let only_relays = !(at_shore || contents.has_run || ledger.trust().is_run_by(ledger.track(), cx.id));
         if let Some(reporter) = reporter.as_mut().filter(|_| !only_relays) {
             let last_ran = installed.last_known_good(ledger).map(|release| release.version);
             reporter.count_start(out, contents.short_starts, last_ran);
         }
-        let mut activator = Activator::new(now, link.id, ledger, &installed, contents);
+        let mut activator = Activator::new(now, cx.id, ledger, &installed, contents);
         activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
         activator.resume_starts(contents.short_starts);
         for record in &contents.records {
             if let Content::Stage(stage) = &record.content {
-                installed.note_order(stage, link.id);
+                installed.note_order(stage, cx.id);
             }
         }
         let mut track = Self {
@@ -115,7 +116,7 @@ impl Track {
             is_the_daemons_own: contents.is_the_daemons_own,
             retention,
             installed,
-            builder: Builder::new(now, &link.radio, &contents.loose_blocks),
+            builder: Builder::new(now, &interface.radio, &contents.loose_blocks),
             search: Search::default(),
             activator,
             shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
@@ -151,16 +152,16 @@ impl Track {
 
     /// Call when a record has entered the track's ledger.
     pub fn handle_record(&mut self, shared: &mut Shared, record: &Record) {
-        let Shared { link, out, ledger, .. } = shared;
-        if self.only_relays && ledger.trust().is_run_by(self.name, link.id) {
-            self.mind(link.now, ledger);
+        let Shared { cx, out, ledger, .. } = shared;
+        if self.only_relays && ledger.trust().is_run_by(self.name, cx.id) {
+            self.mind(cx.now, ledger);
         }
         if let Content::Stage(stage) = &record.content {
-            self.installed.note_order(stage, link.id);
-            self.installed.forgive_tries(stage, link.id);
-            self.monitor.iter_mut().for_each(|monitor| monitor.handle_stage(link.now, stage));
+            self.installed.note_order(stage, cx.id);
+            self.installed.forgive_tries(stage, cx.id);
+            self.monitor.iter_mut().for_each(|monitor| monitor.handle_stage(cx.now, stage));
         }
-        self.activator.command(link.now, out, ledger, &mut self.installed);
+        self.activator.command(cx.now, out, ledger, &mut self.installed);
     }
 
     /// From now on the boat answers for the track's detector, of which its disk may know nothing.
@@ -207,18 +208,18 @@ impl Track {
     pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
         self.follow_shores_hold(shared);
         self.review_held_version(shared);
-        let Shared { link, out, ledger, gossip, .. } = shared;
+        let Shared { cx, interface, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
-            self.activator.note_amendment(gossip.waking.amended_at(link.now));
-            self.activator.note_fade(gossip.may_be_in_a_fade(link));
+            self.activator.note_amendment(gossip.waking.amended_at(cx.now));
+            self.activator.note_fade(gossip.may_be_in_a_fade(cx, interface));
         }
-        self.activator.command(link.now, out, ledger, &mut self.installed);
-        self.activator.wake_at(link.now)
+        self.activator.command(cx.now, out, ledger, &mut self.installed);
+        self.activator.wake_at(cx.now)
     }
 
     pub fn handle_detector(&mut self, shared: &mut Shared, hook: Hook, answer: Answer) {
-        let Shared { link, out, ledger, .. } = shared;
-        self.activator.handle_detector(link.now, out, ledger, &mut self.installed, hook, answer);
+        let Shared { cx, out, ledger, .. } = shared;
+        self.activator.handle_detector(cx.now, out, ledger, &mut self.installed, hook, answer);
         // The detector has read the files after their verification, and they may have been corrupted in between.
         if let Some(loaded) = self.activator.confirmed().filter(|_| hook.loads()) {
             self.scrubber.doubt_model(loaded);
@@ -243,23 +244,23 @@ impl Track {
         Ok(())
     }
 
-    fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, gossip, .. }: &mut Shared) {
+    fn follow_shores_hold(&mut self, Shared { cx, out, ledger, router, gossip, .. }: &mut Shared) {
         let Self { shore_hold, reporter: Some(reporter), .. } = self else { return };
-        let was_held = shore_hold.ends_at() > link.now;
+        let was_held = shore_hold.ends_at() > cx.now;
         // An order that the second place is about to tell of would pass for a new one. No move forward begins meanwhile.
         let list = router.flood.list_in_force(ledger.trust()).filter(|_| !gossip.waking.awaits_a_place);
-        if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
+        if list.is_some_and(|list| shore_hold.follow(cx.now, cx.id, out, ledger, list)) {
             reporter.prompts += 1;
         }
         // A new hold begins only once any switch that is under way has ended.
-        self.shores_hold_is_beginning = shore_hold.ends_at() > link.now
+        self.shores_hold_is_beginning = shore_hold.ends_at() > cx.now
             && (!was_held || self.shores_hold_is_beginning && !shore_hold.is_in_force());
         if self.shores_hold_is_beginning {
             self.begin_hold();
         }
-        let began_on = self.hold_began_on(link.now);
+        let began_on = self.hold_began_on(cx.now);
         let Self { shore_hold, activator, installed, .. } = self;
-        shore_hold.review(link.now, out, began_on, |out| activator.halt(out, ledger, installed).is_ok());
+        shore_hold.review(cx.now, out, began_on, |out| activator.halt(out, ledger, installed).is_ok());
         activator.set_shores_hold(shore_hold.ends_at());
     }
 

@@ -42,13 +42,14 @@ impl Track {
     /// Builds, activates and clears away as the ledger requires. `model_cost` is the transfer strategy's.
     pub fn review_versions<'a>(&mut self, shared: &mut Shared<'_, 'a>, model_cost: u64) -> Demand<'a> {
         let Self { retention, installed, builder, search, activator, .. } = self;
-        let (link, out, ledger, table) = (&mut *shared.link, &mut *shared.out, shared.ledger, &*shared.table);
+        let (cx, interface) = (&mut *shared.cx, &mut *shared.interface);
+        let (out, ledger, table) = (&mut *shared.out, shared.ledger, &*shared.table);
         installed.recall_displaced(ledger, table);
-        self.retries.review(link.now, out, installed, activator);
-        self.monitor.iter_mut().for_each(|monitor| monitor.steer(link.now, ledger, table, installed));
+        self.retries.review(cx.now, out, installed, activator);
+        self.monitor.iter_mut().for_each(|monitor| monitor.steer(cx.now, ledger, table, installed));
         let inputs = BuildInputs {
-            now: link.now,
-            boat: link.id,
+            now: cx.now,
+            boat: cx.id,
             ledger,
             table,
             search,
@@ -60,7 +61,7 @@ impl Track {
             doubted: &self.scrubber.doubted(),
         };
         let mut on_disk = ledger.in_demand(retention.deltas_on_disk());
-        let goals = if link.id.is_shore() {
+        let goals = if cx.id.is_shore() {
             on_disk.extend(needed_again(ledger, installed, retention));
             installed.places_for_labels = ledger.current_for_labels().count();
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
@@ -73,35 +74,36 @@ impl Track {
             // Neither a boat whose detector is stopped, nor one that returns to a version, waits for a turn.
             let is_delayed = |next: &Release| {
                 let is_first_switch = activator.stop().is_none() && !installed.has_loaded(next);
-                is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(link.now, next.version))
+                is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(cx.now, next.version))
             };
             let has_turn =
                 |next: &Release| self.monitor.as_ref().is_none_or(|it| !it.is_waiting_its_turn(next.version));
             self.has_move_due =
-                goals.next.as_ref().is_some_and(has_turn) && activator.held_for(link.now).is_zero();
+                goals.next.as_ref().is_some_and(has_turn) && activator.held_for(cx.now).is_zero();
             let may_advance = gossip.waking.may_advance() && !gossip.waking.barred.contains(&ledger.track());
             let next = goals.next.as_ref().filter(|next| may_advance && !is_delayed(next));
             // A stage spreads faster than a list, and the list that shore signed with it may hold this boat.
             let is_ahead_of_lists = |next| {
-                let mut own = ledger.stages(next).iter().filter(|stage| stage.includes(link.id));
+                let mut own = ledger.stages(next).iter().filter(|stage| stage.includes(cx.id));
                 !installed.has_loaded(next)
                     && own.all(|stage| shared.router.flood.lacks_list_since(stage.plan.signed_at.0))
             };
             let awaits_a_list = next.is_some_and(is_ahead_of_lists);
-            if self.lost_list.needs_a_hello(link, awaits_a_list) {
-                gossip.greet_soon(link);
+            if self.lost_list.needs_a_hello(cx, interface, awaits_a_list) {
+                gossip.greet_soon(cx);
             }
-            let in_doubt = awaits_a_list || next.is_some() && gossip.in_doubt(link);
-            let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
+            let in_doubt = awaits_a_list || next.is_some() && gossip.in_doubt(cx, interface);
+            let is_behind = next.is_some_and(|next| gossip.is_behind(cx, interface, next));
             if gossip.awake() {
-                activator.wake(link.now, gossip.is_sure(link, installed));
+                activator.wake(cx.now, gossip.is_sure(cx, installed));
             }
-            activator.poll(link.now, out, ledger, installed, Outlook { next, in_doubt, is_behind });
+            activator.poll(cx.now, out, ledger, installed, Outlook { next, in_doubt, is_behind });
             goals
         };
         let mut plan = builder.plan(out, installed, &inputs, goals);
-        search
-            .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
+        search.review(cx, interface, ledger, &plan, installed, |release| {
+            is_at_hand(release, ledger, installed, table)
+        });
         if activator.lets_versions_go() {
             plan.ingredients.splice(..0, activator.pending().or(self.pending_at_end.as_ref()).cloned());
             plan.ingredients.extend(activator.unconfirmed(installed));
@@ -113,10 +115,10 @@ impl Track {
 
     /// Takes the next step of the slow search for corruption.
     pub fn scrub(&mut self, shared: &mut Shared) {
-        let Shared { link, out, table, .. } = shared;
-        let busy = link.symbols_within(timers::SCRUB_YIELD);
-        self.scrubber.poll(link.now, out, &self.installed, table, self.activator.running(), busy);
-        self.parities.iter_mut().for_each(|it| it.poll(link.now, out, &self.installed));
+        let Shared { cx, interface, out, table, .. } = shared;
+        let busy = interface.symbols_within(cx, timers::SCRUB_YIELD);
+        self.scrubber.poll(cx.now, out, &self.installed, table, self.activator.running(), busy);
+        self.parities.iter_mut().for_each(|it| it.poll(cx.now, out, &self.installed));
     }
 
     /// Whether the detector lacks a sound, live model.
@@ -128,11 +130,11 @@ impl Track {
 
     /// Gives the detector a sound, live model, but moves nothing forward and clears nothing away.
     pub fn fall_back(&mut self, shared: &mut Shared) {
-        let Shared { link, out, ledger, gossip, .. } = shared;
+        let Shared { cx, out, ledger, gossip, .. } = shared;
         if gossip.awake() {
-            self.activator.wake(link.now, gossip.is_sure(link, &self.installed));
+            self.activator.wake(cx.now, gossip.is_sure(cx, &self.installed));
         }
-        self.activator.poll(link.now, out, ledger, &mut self.installed, Outlook::default());
+        self.activator.poll(cx.now, out, ledger, &mut self.installed, Outlook::default());
     }
 
     /// Whether the release is built here, or can be with nothing more from the air.
@@ -171,8 +173,8 @@ impl Track {
 
     /// Call for a version that has been built from shore's second place.
     pub fn handle_restored(&mut self, shared: &mut Shared, release: &Release) {
-        self.installed.add(release, shared.link.now);
-        self.builder.look_again(shared.link.now);
+        self.installed.add(release, shared.cx.now);
+        self.builder.look_again(shared.cx.now);
         shared.out.event(Event::Built { version: release.version });
     }
 

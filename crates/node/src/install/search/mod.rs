@@ -20,8 +20,9 @@ use driftnet_release::{BoatId, Part, Release, Version};
 use self::route::{AtHand, Route};
 use super::{Installed, builder::BuildPlan};
 use crate::{
+    air::{Class, Interface, Turn, Wait},
+    context::Context,
     ledger::Ledger,
-    link::{Class, Link, Turn, Wait},
     wire::{Message, RouteAdvert, StreamId, stream_id},
 };
 
@@ -106,7 +107,14 @@ impl Search {
     }
 
     /// The adverts must be proven to be the sender's: a next hop that brings nothing is given up by its name.
-    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        ledger: &Ledger,
+        sender: BoatId,
+        adverts: &[RouteAdvert],
+    ) {
         let named = adverts.iter().rev().filter_map(|it| Some((ledger.live_model(it.model)?, it)));
         // Each model counts once, the newest first.
         let named: BTreeMap<_, _> =
@@ -117,16 +125,17 @@ impl Search {
             }
             // A second is taken off, for the time that the frame took.
             self.prolong(
-                link,
+                cx,
+                interface,
                 release,
                 seconds(advert.lasts_s.saturating_sub(1).into()).min(timers::SEARCH_LIFETIME),
             );
             if self
                 .routes
                 .get_mut(&key(release))
-                .is_some_and(|route| route.hear(link, &mut self.promises, sender, advert))
+                .is_some_and(|route| route.hear(cx, interface, &mut self.promises, sender, advert))
             {
-                self.trickle.disagree(link.now, &mut link.rng);
+                self.trickle.disagree(cx.now, &mut cx.rng);
             }
         }
     }
@@ -134,34 +143,34 @@ impl Search {
     /// Call every second or so, with what the builder now needs.
     pub fn review(
         &mut self,
-        link: &mut Link,
+        cx: &mut Context,
+        interface: &mut Interface,
         ledger: &Ledger,
         plan: &BuildPlan,
         installed: &Installed,
         is_at_hand: impl Fn(&Release) -> bool,
     ) {
-        plan.sought.iter().for_each(|release| self.prolong(link, release, timers::SEARCH_LIFETIME));
-        self.routes.retain(|_, route| link.now < route.ends_at && !ledger.is_rolled_back(&route.release));
+        plan.sought.iter().for_each(|release| self.prolong(cx, interface, release, timers::SEARCH_LIFETIME));
+        self.routes.retain(|_, route| cx.now < route.ends_at && !ledger.is_rolled_back(&route.release));
         for route in self.routes.values_mut() {
             // The fleet has forgotten it, so no other boat will come to ask.
             if !ledger.is_recent(route.release.version) {
-                route.kept_until = link.now;
+                route.kept_until = cx.now;
             }
             let want =
                 plan.wants.iter().find(|want| want.part != Part::Delta && want.release == route.release);
-            let how =
-                if installed.has(&route.release) { AtHand::Built } else { AtHand::ToBeBuiltBy(link.id) };
+            let how = if installed.has(&route.release) { AtHand::Built } else { AtHand::ToBeBuiltBy(cx.id) };
             let at_hand = is_at_hand(&route.release).then_some(how);
-            if route.review(link, &mut self.promises, at_hand, want.map(|want| want.chunks.len())) {
-                self.trickle.disagree(link.now, &mut link.rng);
+            if route.review(cx, interface, &mut self.promises, at_hand, want.map(|want| want.chunks.len())) {
+                self.trickle.disagree(cx.now, &mut cx.rng);
             }
         }
-        if self.trickle.poll(link.now, &mut link.rng)
+        if self.trickle.poll(cx.now, &mut cx.rng)
             && !self.routes.is_empty()
-            && link.egress.is_ready(link.now, Class::Search)
+            && interface.egress.is_ready(cx.now, Class::Search)
         {
             self.turn.get_or_insert_default();
-            self.poll(link);
+            self.poll(cx, interface);
         }
     }
 
@@ -170,11 +179,11 @@ impl Search {
     }
 
     /// Sends the adverts, if their turn has come.
-    pub fn poll(&mut self, link: &mut Link) {
-        if self.turn.take_if(|turn| turn.has_come(link, Class::Search, Wait::ForSlot)).is_some()
+    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface) {
+        if self.turn.take_if(|turn| turn.has_come(cx, interface, Class::Search, Wait::ForSlot)).is_some()
             && !self.routes.is_empty()
         {
-            link.send(Class::Search, None, &[Message::Search(self.adverts(link.now))]);
+            interface.send(cx, Class::Search, None, &[Message::Search(self.adverts(cx.now))]);
         }
     }
 
@@ -182,20 +191,20 @@ impl Search {
         self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(now)).collect()
     }
 
-    fn prolong(&mut self, link: &mut Link, release: &Release, lasts: Duration) {
+    fn prolong(&mut self, cx: &mut Context, interface: &Interface, release: &Release, lasts: Duration) {
         if let Some(route) = self.routes.get_mut(&key(release)) {
-            route.ends_at = route.ends_at.max(link.now + lasts);
+            route.ends_at = route.ends_at.max(cx.now + lasts);
         } else if !lasts.is_zero() {
             // A crowd hears of a search in one frame, so its first adverts must be as far apart as its later ones.
             if self.routes.is_empty() {
-                let spread = link
+                let spread = interface
                     .egress
-                    .period(link.now, Class::Search, USUAL_FRAME)
+                    .period(cx.now, Class::Search, USUAL_FRAME)
                     .min(timers::MAX_FIRST_ADVERT_DELAY);
-                self.turn = Some(Turn::after(link.between(Duration::ZERO, spread)));
+                self.turn = Some(Turn::after(cx.between(Duration::ZERO, spread)));
             }
-            self.routes.insert(key(release), Route::new(release, link.now + lasts));
-            self.trickle.disagree(link.now, &mut link.rng);
+            self.routes.insert(key(release), Route::new(release, cx.now + lasts));
+            self.trickle.disagree(cx.now, &mut cx.rng);
         }
     }
 }

@@ -11,7 +11,8 @@ use driftnet_release::{BoatId, Part, Release};
 
 use super::{USUAL_FRAME, timers};
 use crate::{
-    link::{Class, Link},
+    air::{Class, Interface},
+    context::Context,
     wire::{RouteAdvert, stream_id},
 };
 
@@ -111,13 +112,14 @@ impl Route {
     /// Takes in a neighbour's advert. Returns whether this boat's own should go soon.
     pub fn hear(
         &mut self,
-        link: &Link,
+        cx: &Context,
+        interface: &Interface,
         promises: &mut Promises,
         sender: BoatId,
         advert: &RouteAdvert,
     ) -> bool {
-        let (now, before) = (link.now, self.news());
-        let through_us = advert.next_hop == Some(link.id);
+        let (now, before) = (cx.now, self.news());
+        let through_us = advert.next_hop == Some(cx.id);
         self.askers.retain(|&(asker, _)| asker != sender);
         if through_us && advert.asks {
             self.askers.push((sender, now));
@@ -156,7 +158,7 @@ impl Route {
         {
             let is_building = next.via == Some(next.boat);
             self.excuse(
-                link,
+                interface,
                 if is_building {
                     timers::BUILD_GRACE
                 } else {
@@ -170,15 +172,16 @@ impl Route {
     /// Returns whether this boat's advert should go soon. `lacking` counts the blocks that are being fetched, if any are.
     pub fn review(
         &mut self,
-        link: &Link,
+        cx: &Context,
+        interface: &Interface,
         promises: &mut Promises,
         at_hand: Option<AtHand>,
         lacking: Option<usize>,
     ) -> bool {
-        let (now, before) = (link.now, self.news());
+        let (now, before) = (cx.now, self.news());
         self.at_hand = at_hand;
-        self.next_hop.take_if(|next| !still_stands(link, next.boat, next.heard_at));
-        self.askers.retain(|&(asker, asked_at)| still_stands(link, asker, asked_at));
+        self.next_hop.take_if(|next| !still_stands(cx, interface, next.boat, next.heard_at));
+        self.askers.retain(|&(asker, asked_at)| still_stands(cx, interface, asker, asked_at));
         // Boats that avoid their only route to a model point at each other in a circle, and their counts rise.
         if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
             *promises = Promises::default();
@@ -187,14 +190,14 @@ impl Route {
             self.in_vain = false;
             self.next_hop.iter().for_each(|next| promises.kept(next.boat));
         }
-        if link.symbols_within(timers::AIR_BUSY_WINDOW) {
-            self.excuse(link, timers::BUILD_GRACE);
+        if interface.symbols_within(cx, timers::AIR_BUSY_WINDOW) {
+            self.excuse(interface, timers::BUILD_GRACE);
         }
         self.wait.length += self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
         self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
         let AskingTime { length, at_break, at_excuse } = self.wait;
         if let Some(next) =
-            self.next_hop.filter(|_| length - at_excuse > link.radio.stretched(self.chunk_timeout()))
+            self.next_hop.filter(|_| length - at_excuse > interface.radio.stretched(self.chunk_timeout()))
         {
             promises.broken(now, next.boat, 1.0, timers::STRIKE_LIFETIME);
             self.broken_promises += 1;
@@ -204,17 +207,20 @@ impl Route {
         let is_refused = self
             .next_hop
             .is_some_and(|next| next.hops == 0 && now - next.heard_at < timers::MAX_ADVERT_INTERVAL);
-        let timeout =
-            link.radio.stretched(if is_refused { timers::REFUSAL_TIMEOUT } else { timers::MODEL_TIMEOUT });
+        let timeout = interface.radio.stretched(if is_refused {
+            timers::REFUSAL_TIMEOUT
+        } else {
+            timers::MODEL_TIMEOUT
+        });
         self.in_vain |= !at_break.is_zero() && length > timeout;
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked()
     }
 
     /// The wait so far is not held against the next hop, unless it would then have more than is `allowed`.
-    fn excuse(&mut self, link: &Link, allowed: Duration) {
+    fn excuse(&mut self, interface: &Interface, allowed: Duration) {
         if self.wait.length - self.wait.at_break
-            < link.radio.stretched(allowed.saturating_sub(self.chunk_timeout()))
+            < interface.radio.stretched(allowed.saturating_sub(self.chunk_timeout()))
         {
             self.wait.at_excuse = self.wait.length;
         }
@@ -269,8 +275,8 @@ impl Route {
 
 /// Whether a neighbour's last advert is still believed. In a crowd or on a slow radio the next can be minutes away, and each
 /// new proxy begins again at the first block. So it stands while its sender is a neighbour, or until nine should have come.
-fn still_stands(link: &Link, boat: BoatId, heard_at: Time) -> bool {
-    let nine_come_in = link.egress.period(link.now, Class::Search, USUAL_FRAME) * 9;
-    link.now - heard_at < nine_come_in.clamp(timers::ADVERT_LIFETIME, timers::SEARCH_LIFETIME)
-        || link.neighbours.contains(boat)
+fn still_stands(cx: &Context, interface: &Interface, boat: BoatId, heard_at: Time) -> bool {
+    let nine_come_in = interface.egress.period(cx.now, Class::Search, USUAL_FRAME) * 9;
+    cx.now - heard_at < nine_come_in.clamp(timers::ADVERT_LIFETIME, timers::SEARCH_LIFETIME)
+        || interface.neighbours.contains(boat)
 }

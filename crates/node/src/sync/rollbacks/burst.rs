@@ -17,7 +17,8 @@ use driftnet_base::{BoatId, CAP_WINDOW, RadioKind, Recent, Time, millis};
 use super::{outliers::Outliers, repeats::Repeats};
 use crate::sync::timers;
 use crate::{
-    link::{Class, Link},
+    air::{Class, Interface},
+    context::Context,
     wire::{self, Digest, Message},
 };
 
@@ -40,8 +41,8 @@ struct Timetable {
 }
 
 impl Timetable {
-    fn of(link: &Link) -> Self {
-        match link.radio.kind {
+    fn of(interface: &Interface) -> Self {
+        match interface.radio.kind {
             // Nothing collides, so at 20% loss all are lost once in 600.
             RadioKind::Links => Self { volleys: 4, least_apart: millis(300) },
             RadioKind::Channel => Self { volleys: 8, least_apart: millis(700) },
@@ -60,20 +61,19 @@ pub(in crate::sync) struct Burst {
 }
 
 impl Burst {
-    pub fn begin(&mut self, link: &mut Link, rollback: Message) {
-        link.egress.clear_the_way(link.now);
-        if link.radio.kind == RadioKind::Channel {
-            self.repeats = Some(Repeats::new(link, rollback.clone()));
+    pub fn begin(&mut self, cx: &mut Context, interface: &mut Interface, rollback: Message) {
+        interface.egress.clear_the_way(cx.now);
+        if interface.radio.kind == RadioKind::Channel {
+            self.repeats = Some(Repeats::new(cx, interface, rollback.clone()));
         }
-        self.owed.push((rollback, Timetable::of(link).volleys));
-        self.volley_at =
-            Some(self.volley_at.unwrap_or(Time::NEVER).min(link.now + timers::FIRST_VOLLEY_DELAY));
+        self.owed.push((rollback, Timetable::of(interface).volleys));
+        self.volley_at = Some(self.volley_at.unwrap_or(Time::NEVER).min(cx.now + timers::FIRST_VOLLEY_DELAY));
     }
 
     /// Call for each regular hello.
-    pub fn hear_hello(&mut self, link: &Link, sender: BoatId) {
-        if link.radio.kind == RadioKind::Channel {
-            self.outliers.hear_hello(link, sender);
+    pub fn hear_hello(&mut self, cx: &Context, interface: &Interface, sender: BoatId) {
+        if interface.radio.kind == RadioKind::Channel {
+            self.outliers.hear_hello(cx, interface, sender);
         }
     }
 
@@ -87,41 +87,42 @@ impl Burst {
         times.into_iter().flatten().fold(Time::NEVER, Time::min)
     }
 
-    pub fn poll(&mut self, link: &mut Link, digest: Digest) {
-        self.repeats.take_if(|repeats| !repeats.poll(link));
-        let is_between = self.between_at.take_if(|at| link.now >= *at).is_some();
-        let is_volley = self.volley_at.take_if(|at| link.now >= *at).is_some();
+    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface, digest: Digest) {
+        self.repeats.take_if(|repeats| !repeats.poll(cx, interface));
+        let is_between = self.between_at.take_if(|at| cx.now >= *at).is_some();
+        let is_volley = self.volley_at.take_if(|at| cx.now >= *at).is_some();
         if is_between || is_volley {
             let rollbacks = self.owed.iter().map(|(rollback, _)| rollback.clone());
             let frame = Vec::from_iter([Message::Hello(digest)].into_iter().chain(rollbacks));
-            link.send(Class::Rollback, None, &frame);
+            interface.send(cx, Class::Rollback, None, &frame);
             if is_volley {
-                self.plan_next_volley(link, wire::size(&frame));
+                self.plan_next_volley(cx, interface, wire::size(&frame));
             }
         }
     }
 
-    fn plan_next_volley(&mut self, link: &mut Link, frame_len: usize) {
+    fn plan_next_volley(&mut self, cx: &mut Context, interface: &Interface, frame_len: usize) {
         self.owed.iter_mut().for_each(|(_, left)| *left -= 1);
         self.owed.retain(|&(_, left)| left > 0);
-        let each = link.radio.bare_airtime(frame_len) * PARTS + link.radio.rest(frame_len);
-        let frames = (link.neighbours.crowd().max(1) * ROOM_FOR_EACH).min(MAX_VOLLEY_FRAMES) as u32;
-        let soonest = link.now + Timetable::of(link).least_apart.max(each * frames);
+        let each = interface.radio.bare_airtime(frame_len) * PARTS + interface.radio.rest(frame_len);
+        let frames = (interface.neighbours.crowd().max(1) * ROOM_FOR_EACH).min(MAX_VOLLEY_FRAMES) as u32;
+        let soonest = cx.now + Timetable::of(interface).least_apart.max(each * frames);
         // Any earlier in a slot than its end, a true crowd would drown the repeats.
         let is_soon = |&end: &Time| end < soonest + timers::MAX_VOLLEY_SLOT_WAIT;
-        let next = link.egress.end_of_open_slot(soonest).filter(is_soon).unwrap_or(soonest);
+        let next = interface.egress.end_of_open_slot(soonest).filter(is_soon).unwrap_or(soonest);
         self.volley_at = (!self.owed.is_empty()).then_some(next);
-        self.between_at = self.volley_at.and_then(|at| self.moment_between(link, at - link.now));
+        self.between_at = self.volley_at.and_then(|at| self.moment_between(cx, interface, at - cx.now));
     }
 
     /// When to send alone, before a volley that is so far `ahead`, if this boat may be its crowd's only relay.
-    fn moment_between(&self, link: &mut Link, ahead: Duration) -> Option<Time> {
-        if self.outliers.is_any_in_range(link.now) {
-            return Some(link.now + ahead / 2);
+    fn moment_between(&self, cx: &mut Context, interface: &Interface, ahead: Duration) -> Option<Time> {
+        if self.outliers.is_any_in_range(cx.now) {
+            return Some(cx.now + ahead / 2);
         }
-        let cannot_tell = ahead > CAP_WINDOW / 2 && link.egress.listeners() > 2 * DRAWN;
+        let cannot_tell = ahead > CAP_WINDOW / 2 && interface.egress.listeners() > 2 * DRAWN;
         // A schedule's spells leave a cap no room for these frames.
-        let has_room = link.radio.is_capped() && !link.egress.has_control_slots();
-        (cannot_tell && has_room && link.answers(DRAWN as f64)).then(|| link.between(ahead / 10, ahead))
+        let has_room = interface.radio.is_capped() && !interface.egress.has_control_slots();
+        (cannot_tell && has_room && interface.answers(cx, DRAWN as f64))
+            .then(|| cx.between(ahead / 10, ahead))
     }
 }

@@ -11,8 +11,9 @@ use driftnet_base::crowd;
 use driftnet_release::{Content, Epoch, Record, Verified, Version};
 
 use crate::{
+    air::{Class, Interface},
+    context::Context,
     ledger::{Ledger, Ledgers},
-    link::{Class, Link},
     sync::{inventory::is_level, replies, timers},
     wire::{self, Message, Piece, RecordTag},
 };
@@ -40,16 +41,16 @@ pub(in crate::sync) struct InHellos {
 }
 
 impl InHellos {
-    pub fn new(link: &mut Link) -> Self {
-        let start = link.rng.u16(..).into();
+    pub fn new(cx: &mut Context) -> Self {
+        let start = cx.rng.u16(..).into();
         Self { hellos: 0, next_older: start, next_piece: start, next_summary: start, asked: VecDeque::new() }
     }
 
     /// Half of the places go to the newest rollbacks, and the other half to the rest in turn.
-    pub fn fill(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
+    pub fn fill(&mut self, cx: &Context, interface: &Interface, ledgers: &Ledgers, hello: &mut Vec<Message>) {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_TURN;
-        self.add_summaries(link, ledgers, hello);
-        let (places, all) = (self.places(link, ledgers, hello), ledgers.rollbacks());
+        self.add_summaries(cx, interface, ledgers, hello);
+        let (places, all) = (self.places(cx, interface, ledgers, hello), ledgers.rollbacks());
         let (newest, older) = all.split_at(places.div_ceil(2).min(all.len()));
         let turns = (places / 2).min(older.len());
         let in_turn = older.iter().cycle().skip(self.next_older % older.len().max(1)).take(turns);
@@ -65,12 +66,18 @@ impl InHellos {
     }
 
     /// The tracks take turns only if there is no room for all.
-    fn add_summaries(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
+    fn add_summaries(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        ledgers: &Ledgers,
+        hello: &mut Vec<Message>,
+    ) {
         let all: Vec<_> = ledgers.iter().filter_map(Ledger::summary).collect();
         for summary in all.iter().cycle().skip(self.next_summary % all.len().max(1)).take(all.len()) {
             let is_owed = self.hellos == 0 && summary_bytes(hello) == 0;
             hello.push(Message::Summary(summary.signed().clone()));
-            let has_air = is_owed || !link.egress.hellos_strain_a_cap(link.now, wire::size(hello));
+            let has_air = is_owed || !interface.egress.hellos_strain_a_cap(cx.now, wire::size(hello));
             if !(has_air && wire::fits(hello) && summary_bytes(hello) <= SUMMARY_BYTES) {
                 hello.pop();
                 return;
@@ -80,26 +87,26 @@ impl InHellos {
     }
 
     /// How many rollbacks this hello has room for in the hellos' share of the air.
-    fn places(&self, link: &Link, ledgers: &Ledgers, hello: &[Message]) -> usize {
+    fn places(&self, cx: &Context, interface: &Interface, ledgers: &Ledgers, hello: &[Message]) -> usize {
         let Some(newest) = ledgers.iter().find_map(Ledger::newest_rollback) else { return 0 };
         let (hello_len, rollback_len) =
             (wire::size(hello), wire::size(&[replies::piece(ledgers, newest, 0)]) - wire::size(&[]));
         // A few boats that agree may sail together for weeks, so they repeat only what a boat could still be about to run.
-        let wanted = if is_level(link, ledgers) {
+        let wanted = if is_level(interface, ledgers) {
             2 * ledgers.iter().map(since_the_last_rollout).sum::<usize>()
         } else {
             MAX_PER_HELLO
         };
         let has_air = |&places: &usize| {
-            link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len)
+            interface.egress.period(cx.now, Class::Hello, hello_len + places * rollback_len)
                 <= timers::HELLO_INTERVAL / 2
         };
         let room = MAX_PER_HELLO - summary_bytes(hello).div_ceil(rollback_len);
         // In a schedule hellos go with beacons, whose slots are short.
-        let most = if link.egress.has_control_slots() { 0 } else { wanted.min(room) };
+        let most = if interface.egress.has_control_slots() { 0 } else { wanted.min(room) };
         let least = match self.hellos {
             0 => 2,
-            _ if link.egress.hellos_strain_a_cap(link.now, hello_len) => 0,
+            _ if interface.egress.hellos_strain_a_cap(cx.now, hello_len) => 0,
             _ => wanted.min(1),
         };
         (least..=most).rfind(has_air).unwrap_or(least)
@@ -132,11 +139,16 @@ impl InHellos {
 
     /// Now and then, the next piece of the amendments up to the last rotation. A boat that has missed a rotation, and cannot
     /// ask for it, could otherwise verify no later rollback.
-    pub fn amendment_piece(&mut self, link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
+    pub fn amendment_piece(
+        &mut self,
+        cx: &mut Context,
+        interface: &Interface,
+        ledgers: &Ledgers,
+    ) -> Option<Message> {
         if ledgers.trust().epoch() == Epoch::FIRST
             || ledgers.iter().all(|ledger| ledger.newest_rollback().is_none())
-            || link.egress.has_control_slots()
-            || !crowd::speaks(&mut link.rng, AMENDMENT_PIECES, link.neighbours.count() + 1)
+            || interface.egress.has_control_slots()
+            || !crowd::speaks(&mut cx.rng, AMENDMENT_PIECES, interface.neighbours.count() + 1)
         {
             return None;
         }

@@ -21,9 +21,9 @@ pub(super) use self::{
     in_hellos::InHellos,
 };
 use crate::{
+    context::Context,
     install::Installed,
     ledger::Ledgers,
-    link::Link,
     wire::{self, Message},
 };
 
@@ -40,7 +40,7 @@ pub(super) fn name_installed(ledgers: &Ledgers, installed: &[&Installed]) -> Opt
 /// Names the versions that this boat has on the other tracks. If the frame has no room for them all, chance picks those
 /// that are left out.
 pub(super) fn name_installed_on_tracks(
-    link: &mut Link,
+    cx: &mut Context,
     ledgers: &Ledgers,
     installed: &[&Installed],
     frame: &mut Vec<Message>,
@@ -53,7 +53,7 @@ pub(super) fn name_installed_on_tracks(
             return;
         }
         frame.pop();
-        tracks.remove(link.rng.usize(..tracks.len()));
+        tracks.remove(cx.rng.usize(..tracks.len()));
     }
 }
 

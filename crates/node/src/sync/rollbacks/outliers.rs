@@ -5,7 +5,7 @@
 
 use driftnet_base::{BoatId, Recent, Time};
 
-use crate::link::Link;
+use crate::{air::Interface, context::Context};
 
 /// An outlier's hellos come this many times as often.
 const QUICKER: u32 = 4;
@@ -23,13 +23,13 @@ pub(super) struct Outliers {
 
 impl Outliers {
     /// Call for regular hellos only.
-    pub fn hear_hello(&mut self, link: &Link, sender: BoatId) {
-        let own = link.hellos_apart();
-        let last = self.hellos.take(|it| it.0 == sender).filter(|&(_, at, _)| link.now - at < own / QUICKER);
+    pub fn hear_hello(&mut self, cx: &Context, interface: &Interface, sender: BoatId) {
+        let own = interface.hellos_apart(cx);
+        let last = self.hellos.take(|it| it.0 == sender).filter(|&(_, at, _)| cx.now - at < own / QUICKER);
         let gaps = last.map_or(0, |(.., gaps)| GAPS.min(gaps + 1));
-        self.hellos.push((sender, link.now, gaps));
+        self.hellos.push((sender, cx.now, gaps));
         if gaps == GAPS {
-            self.in_range_until = link.now + own;
+            self.in_range_until = cx.now + own;
         }
     }
 

@@ -10,7 +10,8 @@ use driftnet_base::{Time, crowd};
 
 use crate::sync::timers;
 use crate::{
-    link::{Class, Link},
+    air::{Class, Interface},
+    context::Context,
     wire::{self, Message},
 };
 
@@ -35,16 +36,16 @@ pub(super) struct Repeats {
 }
 
 impl Repeats {
-    pub fn new(link: &mut Link, rollback: Message) -> Self {
-        let (now, radio) = (link.now, link.radio);
-        let hops_heard = (link.neighbours.crowd() + 1) as f64 / (rivals(link) + 1) as f64;
+    pub fn new(cx: &mut Context, interface: &Interface, rollback: Message) -> Self {
+        let (now, radio) = (cx.now, interface.radio);
+        let hops_heard = (interface.neighbours.crowd() + 1) as f64 / (rivals(interface) + 1) as f64;
         let hops = hops_heard.min(HOPS_HEARD);
         let airtime = radio.airtime(wire::size(std::slice::from_ref(&rollback)));
         Self {
             rollback,
             began_at: now,
             period: radio.slowed(timers::REPEAT_INTERVAL).max(airtime.mul_f64(hops * SPEAKERS / MAX_AIR)),
-            repeat_at: link.between(Duration::ZERO, timers::REPEAT_INTERVAL / 2),
+            repeat_at: cx.between(Duration::ZERO, timers::REPEAT_INTERVAL / 2),
             slot_at: now,
             overheard: 0,
         }
@@ -59,38 +60,38 @@ impl Repeats {
     }
 
     /// Returns whether there is more to come.
-    pub fn poll(&mut self, link: &mut Link) -> bool {
-        if link.now < self.deadline() {
+    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface) -> bool {
+        if cx.now < self.deadline() {
             return true;
         }
-        if self.is_drawn(link) {
-            link.send(Class::Rollback, None, std::slice::from_ref(&self.rollback));
+        if self.is_drawn(cx, interface) {
+            interface.send(cx, Class::Rollback, None, std::slice::from_ref(&self.rollback));
         }
-        link.now < self.began_at + timers::REPEAT_TIME
+        cx.now < self.began_at + timers::REPEAT_TIME
     }
 
     /// Whether the lot falls on this boat now. Plans the next draw.
-    fn is_drawn(&mut self, link: &mut Link) -> bool {
-        let (now, next_slot) = (link.now, link.egress.next_slot(link.now, true));
+    fn is_drawn(&mut self, cx: &mut Context, interface: &mut Interface) -> bool {
+        let (now, next_slot) = (cx.now, interface.egress.next_slot(cx.now, true));
         let periods = (now - self.began_at).div_duration_f64(self.period);
         let is_disproven = periods > PERIODS_TO_PROVE && f64::from(self.overheard) < periods;
-        let crowd = if is_disproven { rivals(link).min(UNPROVEN_RIVALS) } else { rivals(link) };
+        let crowd = if is_disproven { rivals(interface).min(UNPROVEN_RIVALS) } else { rivals(interface) };
         let is_in_a_slot = now >= self.slot_at && next_slot > now;
         let is_due = now >= self.repeat_at;
         if is_due {
             let period = self.period.div_f64(crowd::share(SPEAKERS, crowd).max(1.0));
-            self.repeat_at = link.between(period / 2, period * 3 / 2);
+            self.repeat_at = cx.between(period / 2, period * 3 / 2);
         }
         if now >= self.slot_at {
             self.slot_at = if next_slot > now { next_slot } else { self.repeat_at };
         }
         is_in_a_slot && is_disproven
-            || (is_due || is_in_a_slot) && crowd::speaks(&mut link.rng, SPEAKERS, crowd)
+            || (is_due || is_in_a_slot) && crowd::speaks(&mut cx.rng, SPEAKERS, crowd)
     }
 }
 
 /// The neighbours that could repeat it in this boat's place. A crowd cannot speak for its only relay, which is nearer to
 /// shore or further out.
-fn rivals(link: &Link) -> usize {
-    link.neighbours.crowd().saturating_sub(link.neighbours.known_not_abreast())
+fn rivals(interface: &Interface) -> usize {
+    interface.neighbours.crowd().saturating_sub(interface.neighbours.known_not_abreast())
 }

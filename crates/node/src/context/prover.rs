@@ -102,7 +102,7 @@ impl Prover {
     }
 
     /// About how many bytes a proof adds to these messages, or `None` if they need none.
-    pub(super) fn adds(&self, now: Time, messages: &[Message]) -> Option<usize> {
+    pub fn adds(&self, now: Time, messages: &[Message]) -> Option<usize> {
         if messages.iter().any(Message::needs_a_proof) {
             Some(LONG_PROOF)
         } else {
@@ -111,13 +111,7 @@ impl Prover {
     }
 
     /// Adds a proof, if there is room. `is_air_scarce` says that frames must fit in control slots.
-    pub(super) fn prove(
-        &mut self,
-        now: Time,
-        rng: &mut Rng,
-        messages: &mut Vec<Message>,
-        is_air_scarce: bool,
-    ) {
+    pub fn prove(&mut self, now: Time, rng: &mut Rng, messages: &mut Vec<Message>, is_air_scarce: bool) {
         let serial = if messages.iter().any(Message::is_rationed) { self.next_serial(rng) } else { 0 };
         let strangers = Vec::from_iter(take(&mut self.strangers).iter().copied());
         // A stranger probably lacks this station's licence too.

@@ -1,4 +1,4 @@
-//! Every fixed time of the link layer.
+//! Every fixed time of the way onto the air.
 
 use std::time::Duration;
 
@@ -8,9 +8,6 @@ use driftnet_base::{millis, seconds};
 
 /// How often the neighbours that have fallen silent are forgotten.
 pub(super) const SWEEP_INTERVAL: Duration = seconds(15);
-/// How long a position counts. Receivers give a fix each second, and this rides out a few lost ones, in which a survey
-/// boat goes some tens of metres.
-pub(super) const FIX_LIFETIME: Duration = seconds(10);
 
 // The egress.
 
@@ -54,15 +51,3 @@ pub(super) const MAX_HASTY_ALARM: Duration = seconds(3);
 pub(super) const COUNTING_TIME: Duration = seconds(3);
 /// Meanwhile an urgent broadcast is charged for at least this much air.
 pub(super) const MIN_COST_WHILE_COUNTING: Duration = seconds(2);
-
-// Proofs.
-
-/// How long a fleet stays wary after a first alarm. The time is short because, in fades, some honest boat nearly always
-/// starves as a release begins.
-pub(super) const FIRST_WARY_TIME: Duration = seconds(120);
-/// How long a fleet stays wary if the alarm comes back once the signing has stopped: as long as a large release takes.
-pub(super) const WARY_TIME: Duration = seconds(900);
-/// The mean time between licences that are sent on request, since anyone can ask for one.
-pub(super) const LICENCE_INTERVAL: Duration = seconds(12);
-/// How long that allowance can be saved up.
-pub(super) const LICENCE_BURST: Duration = seconds(60);

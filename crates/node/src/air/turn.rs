@@ -2,7 +2,8 @@
 
 use driftnet_base::Time;
 
-use super::{Class, Link};
+use super::{Class, Interface};
+use crate::context::Context;
 
 /// Whether a frame waits for a control slot, while there are any.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,8 +38,8 @@ impl Turn {
     }
 
     /// Whether to send one frame of this class now.
-    pub fn has_come(&mut self, link: &mut Link, class: Class, wait: Wait) -> bool {
-        let (now, egress) = (link.now, &mut link.egress);
+    pub fn has_come(&mut self, cx: &Context, interface: &mut Interface, class: Class, wait: Wait) -> bool {
+        let (now, egress) = (cx.now, &mut interface.egress);
         if now < self.at {
             return false;
         }

@@ -9,18 +9,18 @@ use driftnet_base::{BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Rad
 use driftnet_release::{Symbol, Verified};
 
 use super::{
-    account::Account,
+    airtime::{Airtime, Charge},
     budget::{Budget, LastFrame},
     census::Census,
     paced::Paced,
-    prover::Prover,
     shares::{ANY, CLASSES, Class},
     timers,
 };
-use crate::wire::{self, Message, Sealer, Unsealed};
+use crate::{
+    context::Context,
+    wire::{self, Message, Unsealed},
+};
 
-/// How many frames a radio can hold.
-const RADIO_QUEUE_FRAMES: u32 = 64;
 /// Bytes in a usual offer, advert or inventory.
 pub(super) const SMALL_FRAME: usize = 64;
 /// While a schedule runs under a cap, no class has more than this share of what the cap allows.
@@ -29,18 +29,15 @@ const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
 const SPACINGS_GIVEN: u32 = 4;
 
 pub(crate) struct Egress {
-    pub sealer: Sealer,
-    pub prover: Prover,
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
     crowd: usize,
     pub census: Option<Census>,
     budgets: [Budget; CLASSES],
-    account: Account,
+    airtime: Airtime,
     /// The frames that are ready for the radio, most urgent first.
     frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
-    idle_at: Time,
     /// When the latest unbroken run of symbols, sent or heard, began and ended.
     symbols: Option<(Time, Time)>,
     slots: Option<ControlSlots>,
@@ -53,20 +50,17 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    pub fn new(now: Time, radio: Radio, sealer: Sealer, prover: Prover, mut rng: Rng) -> Self {
+    pub fn new(now: Time, radio: Radio, mut rng: Rng) -> Self {
         let needs_a_census = radio.kind == RadioKind::Channel && radio.is_capped();
         let census = needs_a_census.then(|| Census::new(now, &radio, &mut rng));
         Self {
-            sealer,
-            prover,
             radio,
             rng,
             crowd: 0,
             census,
             budgets: Class::ALL.map(|class| Budget::new(class.share().savings)),
-            account: Account::new(),
+            airtime: Airtime::new(radio),
             frames: VecDeque::new(),
-            idle_at: Time::default(),
             symbols: None,
             slots: None,
             piggybacked: Vec::new(),
@@ -77,8 +71,9 @@ impl Egress {
     }
 
     /// Sends messages in one frame, to one neighbour or to all. On a channel everyone hears it either way.
-    pub fn send(&mut self, now: Time, class: Class, to: Option<BoatId>, messages: &[Message]) {
-        let proof_len = self.prover.adds(now, messages);
+    pub fn send(&mut self, cx: &mut Context, class: Class, to: Option<BoatId>, messages: &[Message]) {
+        let now = cx.now;
+        let proof_len = cx.prover.adds(now, messages);
         let len = wire::size(messages) + proof_len.unwrap_or(0);
         let cost = self.cost(now, class, len) * self.copies(to);
         let budget = &mut self.budgets[class as usize];
@@ -100,12 +95,15 @@ impl Egress {
                 messages.to_mut().pop();
             }
         }
-        if self.prover.adds(now, &messages).is_some() {
-            self.prover.prove(now, &mut self.rng, messages.to_mut(), self.slots.is_some());
+        if cx.prover.adds(now, &messages).is_some() {
+            cx.prover.prove(now, &mut self.rng, messages.to_mut(), self.slots.is_some());
         }
-        let datagram = self.sealer.messages(&messages);
-        self.count(now, datagram.datagram_size(), false);
-        if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {
+        let datagram = cx.sealer.messages(&messages);
+        self.airtime.written(now, self.charge(datagram.datagram_size(), false));
+        if to.is_none()
+            && self.airtime.is_metered()
+            && !self.goes_at_once(now, class, datagram.datagram_size())
+        {
             self.paced.add(class, datagram);
         } else {
             self.transmit(now, class, to, datagram);
@@ -114,24 +112,24 @@ impl Egress {
 
     pub fn send_symbol(
         &mut self,
-        now: Time,
+        cx: &mut Context,
         to: Option<BoatId>,
         chunk: ChunkId,
         symbol: &Verified<Symbol>,
         is_floor: bool,
     ) {
+        let now = cx.now;
         self.saw_symbol(now);
-        let datagram = self.sealer.symbol(chunk, symbol, is_floor);
-        self.account.charge_own_symbol(now, &self.radio, datagram.datagram_size(), self.slots.is_some());
+        let datagram = cx.sealer.symbol(chunk, symbol, is_floor);
+        self.airtime.written(now, self.charge(datagram.datagram_size(), true));
         self.transmit(now, Class::Control, to, datagram);
-        // A radio that is faster than it says would otherwise seem to fall behind without end.
-        self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * RADIO_QUEUE_FRAMES);
+        self.airtime.bound_the_backlog(now);
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
     pub fn clear_the_way(&mut self, now: Time) {
         self.paced.allow_haste();
-        self.account.reserve(now, &self.radio);
+        self.airtime.reserve(now);
         if self.radio.kind == RadioKind::Channel {
             self.quiet_until = now + timers::QUIET_PERIOD;
         }
@@ -141,8 +139,7 @@ impl Egress {
     pub fn went_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
         if self.radio.is_capped() {
             let extra = self.copies(None).max(addresses as u32) - 1;
-            self.idle_at =
-                (self.idle_at.max(now) + self.radio.airtime(len) * extra).min(now + timers::MAX_BACKLOG);
+            self.airtime.queued(now, len, extra);
         }
     }
 
@@ -157,26 +154,15 @@ impl Egress {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.paced.deadline().max(self.has_room_at())
+        self.paced.deadline().max(self.airtime.room_for_talk_at())
     }
 
     pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
-        if now >= self.has_room_at()
+        if now >= self.airtime.room_for_talk_at()
             && let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours)
         {
             self.transmit(now, Class::Background, Some(to), datagram);
         }
-    }
-
-    /// On links a station alone fills its radio, so under a cap it counts all that it sends.
-    fn is_metered(&self) -> bool {
-        self.radio.kind == RadioKind::Links && self.radio.is_capped()
-    }
-
-    /// When talk may go on, whatever its classes have saved up.
-    fn has_room_at(&self) -> Time {
-        let ahead = self.idle_at.0.saturating_sub(timers::MAX_AHEAD_OF_CAP.as_micros() as u64);
-        Time(if self.is_metered() { ahead } else { 0 })
     }
 
     /// Only a broadcast that is not paced reaches a station that this one has not heard.
@@ -186,8 +172,7 @@ impl Egress {
     }
 
     fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {
-        let airtime = self.radio.airtime(datagram.datagram_size()) * self.copies(to);
-        self.idle_at = (self.idle_at.max(now) + airtime).min(now + timers::MAX_BACKLOG);
+        self.airtime.queued(now, datagram.datagram_size(), self.copies(to));
         let place = self.frames.partition_point(|&(other, ..)| other <= class);
         self.frames.insert(place, (class, to.filter(|_| self.radio.kind == RadioKind::Links), datagram));
     }
@@ -199,14 +184,18 @@ impl Egress {
 
 /// The sum of all traffic, under a cap.
 impl Egress {
-    /// Charges the radio's [account](super::account). Call for each frame that is heard.
-    pub fn count(&mut self, now: Time, len: usize, is_symbol: bool) {
-        self.account.charge(now, &self.radio, len, is_symbol, self.slots.is_some());
+    /// Charges the radio's [airtime](super::airtime). Call for each frame that is heard.
+    pub fn heard(&mut self, now: Time, len: usize, is_symbol: bool) {
+        self.airtime.heard(now, self.charge(len, is_symbol));
     }
 
-    /// When that account next has room for a pulled symbol.
+    fn charge(&self, len: usize, is_symbol: bool) -> Charge {
+        Charge { len, is_symbol, has_schedule: self.slots.is_some() }
+    }
+
+    /// When the radio next has room for a pulled symbol.
     pub fn room_for_a_pull_at(&self, now: Time) -> Time {
-        self.account.room_for_a_pull_at(now)
+        self.airtime.room_for_a_pull_at(now)
     }
 
     /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
@@ -225,9 +214,11 @@ impl Egress {
     /// When such a frame should ask again, unless there is room for it now. On links nobody overhears how full a
     /// neighbour's radio is, so no room is counted on.
     pub(super) fn put_off(&mut self, now: Time, class: Class) -> Option<Time> {
-        match self.is_metered() {
+        match self.airtime.is_metered() {
             true => Some(Time::NEVER),
-            false => (now < self.account.room_at()).then(|| self.spread(self.account.room_at(), class)),
+            false => {
+                (now < self.airtime.in_credit_at()).then(|| self.spread(self.airtime.in_credit_at(), class))
+            }
         }
     }
 }
@@ -319,7 +310,7 @@ impl Egress {
         let spaced = last.map_or(now, |sent| sent.at + self.spacing(now));
         let census = self.census.filter(|_| class.waits_for_a_census());
         let spaced = census.map_or(spaced, |census| spaced.max(census.ends_at));
-        if class.is_urgent() { spaced } else { spaced.max(self.has_room_at()) }
+        if class.is_urgent() { spaced } else { spaced.max(self.airtime.room_for_talk_at()) }
     }
 
     /// The time in which the class earns a frame of so many bytes.
@@ -371,7 +362,7 @@ impl Egress {
     /// When the radio's queue, which nobody can see, should be empty. Symbols wait for it, so that a rollback never
     /// waits behind them.
     pub fn idle_at(&self) -> Time {
-        self.idle_at
+        self.airtime.idle_at()
     }
 
     /// When a symbol may next be sent without running into a control slot, or into a rollback's quiet period.

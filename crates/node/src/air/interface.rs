@@ -1,0 +1,81 @@
+//! All that a station keeps for one radio. What it keeps once for all of them is in its [`Context`].
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, Neighbours, Radio, Time, crowd};
+
+use super::{Class, Egress, timers};
+use crate::{
+    context::Context,
+    wire::{Frame, Message},
+};
+
+/// The bytes in a usual hello, with its greetings.
+const USUAL_HELLO_SIZE: usize = 64;
+
+pub(crate) struct Interface {
+    pub radio: Radio,
+    pub neighbours: Neighbours,
+    pub egress: Egress,
+    sweep_at: Time,
+}
+
+impl Interface {
+    pub fn new(cx: &mut Context, radio: Radio) -> Self {
+        Self {
+            radio,
+            neighbours: Neighbours::new(cx.id),
+            egress: Egress::new(cx.now, radio, cx.rng.fork()),
+            sweep_at: cx.now,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.egress.deadline()
+    }
+
+    /// Call at the deadline, and about once a second.
+    pub fn poll(&mut self, cx: &Context) {
+        if cx.now >= self.sweep_at {
+            self.sweep_at = cx.now + timers::SWEEP_INTERVAL;
+            self.neighbours.forget_the_silent(cx.now, self.hellos_apart(cx), self.egress.has_control_slots());
+            self.egress.set_crowd(cx.now, self.neighbours.crowd());
+        }
+        self.egress.poll(cx.now, &self.neighbours);
+    }
+
+    /// How far apart a station's hellos must be in this crowd, to keep to their share of the air.
+    pub fn hellos_apart(&self, cx: &Context) -> Duration {
+        self.egress.period(cx.now, Class::Hello, USUAL_HELLO_SIZE)
+    }
+
+    /// Call for each frame of messages, before they are handled.
+    pub fn heard(&mut self, cx: &Context, frame: &Frame, messages: &[Message]) {
+        let keyring = &cx.sealer.keyring;
+        let hello = keyring.heeded(frame, messages).find_map(|message| match message {
+            Message::Hello(digest) => Some(digest.0),
+            _ => None,
+        });
+        match (hello, keyring.is_newest(frame)) {
+            (Some(digest), true) => self.neighbours.greeted(cx.now, frame.sender, digest),
+            (Some(digest), false) => self.neighbours.greeted_under_old_key(cx.now, frame.sender, digest),
+            (None, true) => self.neighbours.heard(cx.now, frame.sender),
+            (None, false) => {}
+        }
+        self.egress.set_crowd(cx.now, self.neighbours.crowd());
+    }
+
+    pub fn send(&mut self, cx: &mut Context, class: Class, to: Option<BoatId>, messages: &[Message]) {
+        self.egress.send(cx, class, to, messages);
+    }
+
+    /// Whether this boat is one of about `quota` that answer a frame, when one answer serves all who hear it.
+    pub fn answers(&self, cx: &mut Context, quota: f64) -> bool {
+        crowd::speaks(&mut cx.rng, quota, self.egress.listeners())
+    }
+
+    /// Whether a symbol has been sent or heard so lately.
+    pub fn symbols_within(&self, cx: &Context, span: Duration) -> bool {
+        self.egress.symbols_within(cx.now, span)
+    }
+}

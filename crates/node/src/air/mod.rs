@@ -1,0 +1,26 @@
+//! A station's radio: who is in range of it, and the way onto its air.
+//!
+//! - `interface`: all that a station keeps for one radio.
+//! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
+//! - `airtime`: every frame is charged to it. Its `account` is the sum of all traffic, which a cap on a channel bounds.
+//! - `turn`: how a sender waits for its share, and for a moment without symbols.
+//! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
+//! - `paced`: broadcasts that go to one neighbour at a time.
+
+mod account;
+mod airtime;
+mod budget;
+mod census;
+mod egress;
+mod interface;
+mod paced;
+mod shares;
+mod timers;
+mod turn;
+
+pub(crate) use self::{
+    egress::Egress,
+    interface::Interface,
+    shares::Class,
+    turn::{Turn, Wait},
+};
