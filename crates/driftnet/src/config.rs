@@ -190,8 +190,8 @@ impl Radio {
     }
 
     /// All the addresses that a frame for everyone is sent to.
-    pub fn everyone(&self) -> Vec<SocketAddr> {
-        self.broadcast().iter().chain(&self.neighbours).map(|&to| to.into()).collect()
+    pub fn everyone(&self) -> Vec<SocketAddrV4> {
+        self.broadcast().iter().chain(&self.neighbours).copied().collect()
     }
 
     pub fn nominal(&self) -> driftnet_node::Radio {

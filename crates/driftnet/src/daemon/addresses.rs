@@ -64,7 +64,7 @@ impl Addresses {
     }
 
     /// For a frame under the key of that `generation`. `None` means everyone.
-    pub fn of(&self, now: Time, name: BoatId, generation: Generation) -> Option<SocketAddr> {
+    pub fn of(&self, now: Time, name: BoatId, generation: Generation) -> Option<SocketAddrV4> {
         let is_live = |claim: &Claim| now - claim.at < timers::ADDRESS_CLAIM_LIFETIME;
         // Gossip must also reach a boat that has lost its disk, and with it the newest key. Its old frames can be replayed.
         let rank = |it: &Claim| (it.generation.min(generation), it.is_listed, is_live(it));
@@ -74,10 +74,10 @@ impl Addresses {
         let mut rivals = rivals.map(|claim| claim.from);
         let rival = rivals.next();
         match (rival, rivals.find(|&other| Some(other) != rival)) {
-            (None, _) => Some(best.from.into()),
+            (None, _) => Some(best.from),
             (Some(rival), None) => {
                 let turn = now.0 / timers::ADDRESS_TURN.as_micros() as u64;
-                Some([best.from.min(rival), best.from.max(rival)][turn as usize % 2].into())
+                Some([best.from.min(rival), best.from.max(rival)][turn as usize % 2])
             }
             _ => None,
         }
@@ -122,7 +122,7 @@ mod tests {
             for name in 1..1100 {
                 addresses.learn(now, BoatId(name), attackers_key, theirs, &second.to_le_bytes());
             }
-            second >= 100 && addresses.of(now, BOAT, boats_key).is_none_or(|to| to == own)
+            second >= 100 && addresses.of(now, BOAT, boats_key).is_none_or(|to| to == port(1))
         });
         served.count()
     }
@@ -148,7 +148,7 @@ mod tests {
         let mut addresses = Addresses::new(Vec::new());
         for (tag, (from, key)) in (0..).zip([(1, OLD), (1, NEW), (2, OLD), (2, NEW)]) {
             addresses.learn(Time(0), BOAT, key, port(from).into(), &[tag; 4]);
-            assert_eq!(addresses.of(Time(0), BOAT, OLD), Some(port(1).into()));
+            assert_eq!(addresses.of(Time(0), BOAT, OLD), Some(port(1)));
         }
     }
 

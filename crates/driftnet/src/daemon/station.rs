@@ -203,7 +203,7 @@ impl ProtocolLoop {
                 let datagram = datagram.seal();
                 self.udp.send(address, &datagram);
                 if to.is_some() && address.is_none() {
-                    self.node.note_sent_to_everyone(now, datagram.len(), self.udp.everyone().len());
+                    self.node.note_sent_to_everyone(now, datagram.len(), self.udp.addresses());
                 }
             }
             Output::Job(job) => self.workers.run(job),

@@ -59,6 +59,8 @@ pub const BOAT_LOGS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How often a socket that fails is opened again. That is soon enough for a rollback, and seldom enough for the log.
 pub const RADIO_RETRY: Duration = Duration::from_secs(5);
+/// How long the routes are used before they are read again. A radio that has come up waits this long at most.
+pub const ROUTES_LIFETIME: Duration = Duration::from_secs(1);
 /// An address keeps its claim to a boat's name for as long as a silent neighbour is remembered.
 pub const ADDRESS_CLAIM_LIFETIME: Duration = Duration::from_secs(60);
 /// An address is forgotten after three of the slowest hellos.

@@ -1,6 +1,11 @@
 //! What the kernel says of the radio's interface, as `ip` and `iw` report it.
 
-use std::{env, path::Path, process::Command};
+use std::{
+    env,
+    net::{IpAddr, Ipv4Addr},
+    path::Path,
+    process::Command,
+};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::wire::MAX_DATAGRAM;
@@ -8,6 +13,9 @@ use serde::Deserialize;
 
 /// The IPv4 and UDP headers come on top of a datagram.
 const LEAST_MTU: usize = MAX_DATAGRAM + 28;
+
+/// These take every frame that arrives on an interface of theirs. batman-adv and a VRF leave them to its sockets.
+const GREEDY_MASTERS: [&str; 4] = ["bridge", "bond", "team", "openvswitch"];
 
 /// The names are those of `ip -json`.
 #[derive(Deserialize)]
@@ -17,16 +25,24 @@ pub struct Interface {
     mtu: usize,
     #[serde(default)]
     linkinfo: LinkInfo,
+    master: Option<String>,
+    addr_info: Vec<Address>,
+}
+
+#[derive(Deserialize)]
+struct Address {
+    local: IpAddr,
 }
 
 #[derive(Default, Deserialize)]
 struct LinkInfo {
     info_kind: Option<String>,
+    info_slave_kind: Option<String>,
 }
 
 impl Interface {
     pub fn read(name: &str) -> Result<Self> {
-        let json = output_of("ip", &["-details", "-json", "link", "show", "dev", name])?;
+        let json = output_of("ip", &["-details", "-json", "address", "show", "dev", name])?;
         let [interface]: [Self; 1] = serde_json::from_str(&json).context("cannot understand `ip`")?;
         Ok(interface)
     }
@@ -41,6 +57,28 @@ impl Interface {
             "{name} has an MTU of {mtu}, which splits every symbol in two and so doubles the loss; raise it to {LEAST_MTU}"
         );
         Ok(format!("{name} has a carrier, and an MTU of {mtu}"))
+    }
+
+    /// Whether what arrives on the interface reaches a socket that is bound to it, and listens on that `address`.
+    pub fn delivers_to(&self, address: Ipv4Addr) -> Result<()> {
+        let name = &self.ifname;
+        if let (Some(master), Some(kind)) = (&self.master, &self.linkinfo.info_slave_kind) {
+            ensure!(
+                !GREEDY_MASTERS.contains(&kind.as_str()),
+                "{name} belongs to the {kind} {master}, which takes all that it receives, so this station is deaf; \
+                 take it out, or set `interface` to {master}"
+            );
+        }
+        let own = || self.addr_info.iter().map(|it| it.local);
+        ensure!(
+            own().any(|it| it.is_ipv4()),
+            "{name} has no IPv4 address; give it one with `ip address add`"
+        );
+        ensure!(
+            address.is_unspecified() || address.is_loopback() || own().any(|it| it == address),
+            "`bind` has the address {address}, which is not one of {name}'s; use one of those, or 0.0.0.0"
+        );
+        Ok(())
     }
 
     /// The mesh layer that repeats this interface's broadcasts, if the kernel knows of one.

@@ -22,9 +22,9 @@ use serde::Serialize;
 
 pub use self::shell::why_unrunnable;
 use crate::{
-    config::Config,
+    config::{self, Config},
     control::Client,
-    daemon::udp::listening_address,
+    daemon::udp::{listening_address, reaches_many},
     data::Data,
     identity::{self, Nameplate},
     last_config,
@@ -157,12 +157,33 @@ fn bind(config: &Config, findings: &mut Findings) {
             "`bind` is a loopback address, which reaches no other computer",
         );
     }
+    ports(&config.radio, findings);
     if let Some(used) =
         findings.need("config", listening_address(&config.radio, written)).filter(|it| *it != written)
     {
         let detail =
             format!("broadcasts reach no one address, so `bind` is taken as {used}, on `interface` alone");
         findings.add("config", Grade::Warning, detail);
+    }
+}
+
+/// A fleet has one port. Only stations that share a computer need one each, and those are listed one by one.
+fn ports(radio: &config::Radio, findings: &mut Findings) {
+    let port = radio.bind.port();
+    let remote = || radio.neighbours.iter().filter(|to| !to.ip().is_loopback());
+    let differs = |key, other| format!("`{key}` has port {other} and `bind` has {port}");
+    if let Some(to) = radio.broadcast().filter(|&to| to.port() != port && reaches_many(to)) {
+        let differs = differs("broadcast", to.port());
+        let problem = format!("{differs}, so stations with this config cannot hear each other; use one port");
+        findings.add("config", Grade::Problem, problem);
+    }
+    if let Some(to) = remote().next().filter(|_| remote().all(|to| to.port() != port)) {
+        let differs = differs("neighbours", to.port());
+        findings.add(
+            "config",
+            Grade::Warning,
+            format!("{differs}; each must be listed at the port of its `bind`"),
+        );
     }
 }
 

@@ -9,7 +9,12 @@ use super::{
     interface::Interface,
     survey::{RadioPath, Survey, TRAIN},
 };
-use crate::{config::Config, identity, probe::ProbeKey};
+use crate::{
+    config::{self, Config},
+    daemon::udp::listening_address,
+    identity,
+    probe::ProbeKey,
+};
 
 /// A high loss, in percent. The promised times allow for 20, and a train at that loss shows more than this once in a
 /// hundred.
@@ -32,7 +37,7 @@ const TOO_FAST_TO_TELL: &str = "not checked, since the radio is too fast for a s
 
 pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<()> {
     if let Some(name) = &config.radio.interface {
-        match is_fit_to_probe(name, config.radio.broadcast().is_some(), findings) {
+        match is_fit_to_probe(name, &config.radio, findings) {
             Ok(true) => {}
             Ok(false) => return Ok(()),
             Err(error) => {
@@ -65,10 +70,12 @@ pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<
 }
 
 /// Notes what the kernel already knows to be wrong, which probes would miss or blame on something else.
-fn is_fit_to_probe(name: &str, broadcasts: bool, findings: &mut Findings) -> Result<bool> {
+fn is_fit_to_probe(name: &str, radio: &config::Radio, findings: &mut Findings) -> Result<bool> {
     let interface = Interface::read(name)?;
     let Some(detail) = findings.need("interface", interface.carries_full_frames()) else { return Ok(false) };
-    let layer = if broadcasts { interface.flooding_layer()? } else { None };
+    let address = *listening_address(radio, radio.bind)?.ip();
+    let Some(()) = findings.need("interface", interface.delivers_to(address)) else { return Ok(false) };
+    let layer = if radio.broadcast().is_some() { interface.flooding_layer()? } else { None };
     findings.add("interface", Grade::Ok, detail);
     if let Some(layer) = layer {
         findings.add("flooding", Grade::Problem, format!("{name} is {layer}, which floods: {FLOOD_ADVICE}"));

@@ -15,7 +15,7 @@ use driftnet_release::BoatId;
 use super::timers;
 use crate::{
     config,
-    daemon::bind,
+    daemon::{bind, udp::Routes},
     probe::{GROUPS, Kind, Notes, Probe, ProbeKey},
 };
 
@@ -40,6 +40,7 @@ pub struct RadioPath {
 
 pub struct Survey {
     socket: UdpSocket,
+    routes: Routes,
     key: ProbeKey,
     own: BoatId,
     start: Instant,
@@ -50,11 +51,11 @@ impl Survey {
     pub fn open(radio: &config::Radio, key: ProbeKey, own: BoatId) -> Result<Self> {
         let socket = bind(radio, SocketAddrV4::new(*radio.bind.ip(), 0))?;
         socket.set_nonblocking(false)?;
-        Ok(Self { socket, key, own, start: Instant::now() })
+        Ok(Self { socket, routes: Routes::new(radio), key, own, start: Instant::now() })
     }
 
     /// Returns how many stations answered, and the paths that were timed.
-    pub fn run(&self, radio: &config::Radio) -> Result<(usize, Vec<RadioPath>)> {
+    pub fn run(&mut self, radio: &config::Radio) -> Result<(usize, Vec<RadioPath>)> {
         let (everyone, nominal) = (radio.everyone(), radio.nominal().bare_airtime(MAX_DATAGRAM));
         let roll = self.session(&everyone, &[Kind::Small; 4], timers::QUESTION_INTERVAL, 0)?;
         if radio.kind == RadioKind::Channel && !roll.is_empty() {
@@ -64,7 +65,7 @@ impl Survey {
         Ok((roll.len(), each.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect()))
     }
 
-    fn time(&self, to: &[SocketAddr], expected: usize, nominal: Duration) -> Result<Vec<RadioPath>> {
+    fn time(&mut self, to: &[SocketAddrV4], expected: usize, nominal: Duration) -> Result<Vec<RadioPath>> {
         let trains = self.session(to, &[Kind::Train; TRAIN as usize], Duration::ZERO, expected)?;
         let slowest = trains.values().filter_map(|(_, notes)| notes.frame_time(1)).fold(0.0, f64::max);
         let frame = Duration::from_micros(slowest as u64)
@@ -78,12 +79,12 @@ impl Survey {
 
     /// Sends these probes, `gap` apart. Then asks until the `expected` stations have answered, or those that will.
     fn session(
-        &self,
-        to: &[SocketAddr],
+        &mut self,
+        to: &[SocketAddrV4],
         kinds: &[Kind],
         gap: Duration,
         expected: usize,
-    ) -> Result<BTreeMap<BoatId, (SocketAddr, Notes)>> {
+    ) -> Result<BTreeMap<BoatId, (SocketAddrV4, Notes)>> {
         let session = getrandom::u32()?;
         for (&kind, number) in kinds.iter().zip(0..) {
             let probe = Probe::Test { session, number, kind, sent: self.start.elapsed().as_micros() as i64 };
@@ -104,11 +105,11 @@ impl Survey {
         Ok(answers)
     }
 
-    fn collect(&self, wanted: u32, answers: &mut BTreeMap<BoatId, (SocketAddr, Notes)>) -> io::Result<()> {
+    fn collect(&self, wanted: u32, answers: &mut BTreeMap<BoatId, (SocketAddrV4, Notes)>) -> io::Result<()> {
         let (until, mut buffer) = (Instant::now() + timers::QUESTION_INTERVAL, [0; MAX_DATAGRAM]);
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|left| !left.is_zero()) {
             self.socket.set_read_timeout(Some(left))?;
-            if let Ok((len, address)) = self.socket.recv_from(&mut buffer)
+            if let Ok((len, SocketAddr::V4(address))) = self.socket.recv_from(&mut buffer)
                 && let Some(Probe::Answer { session, from, notes }) = self.key.open(&buffer[..len])
                 && session == wanted
                 && from != self.own
@@ -119,13 +120,15 @@ impl Survey {
         Ok(())
     }
 
-    fn send(&self, to: &[SocketAddr], probe: &Probe, len: usize) -> Result<()> {
+    /// It fails only if no address can be sent to, since a routed mesh has no route to a listed neighbour that is away.
+    fn send(&mut self, to: &[SocketAddrV4], probe: &Probe, len: usize) -> Result<()> {
         let datagram = self.key.seal(probe, len);
-        to.iter().try_for_each(|address| {
-            let sent = self.socket.send_to(&datagram, address).map(drop);
+        let sent = to.iter().map(|&address| {
+            let sent = self.routes.send(&self.socket, &datagram, address);
             sent.with_context(|| {
                 format!("cannot send to {address}; is the interface up, with an IPv4 address?")
             })
-        })
+        });
+        sent.reduce(Result::or).unwrap_or(Ok(()))
     }
 }

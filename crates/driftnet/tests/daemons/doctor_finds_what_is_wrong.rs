@@ -289,6 +289,8 @@ fn a_notification_command_or_an_address_that_cannot_work_is_named() {
         ),
         ("bind = '127.0.0.1:0'\nneighbours = ['127.0.0.1:2']", "port 0"),
         ("bind = '127.0.0.1:1'\nneighbours = ['192.0.2.1:2']", "loopback"),
+        ("bind = '0.0.0.0:747'\nbroadcast = '239.255.74.74:7474'", "`broadcast` has port 7474"),
+        ("bind = '0.0.0.0:747'\nbroadcast = '127.255.255.255:7474'", "`broadcast` has port 7474"),
     ] {
         harbour.configure_radio("shore", &format!("kind = 'links'\n{radio}"));
         let output = harbour.run("doctor --no-radio --config shore/driftnet.toml");

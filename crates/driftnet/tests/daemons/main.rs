@@ -23,6 +23,7 @@ mod a_hook_that_cannot_run_blames_no_version;
 mod a_late_second_place_undoes_no_order;
 mod a_local_user_holds_nothing_up;
 mod a_pipeline_can_release;
+mod a_radio_works_or_doctor_says_why;
 mod a_replay_diverts_no_frames;
 mod a_rollback_says_what_it_changes;
 mod a_rotation_erases_nothing;

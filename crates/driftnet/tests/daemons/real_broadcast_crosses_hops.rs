@@ -75,6 +75,11 @@ impl Air {
         self.hosts[host].command(program)
     }
 
+    /// Gives `ip` each of these lines, on that host.
+    pub fn ip(&self, host: usize, lines: &[&str]) {
+        lines.iter().for_each(|line| self.hosts[host].ip(line));
+    }
+
     fn plug_in(&self, host: usize) {
         let (port, namespace) = (STATIONS[host], &self.hosts[host]);
         self.bridge.ip(&format!(

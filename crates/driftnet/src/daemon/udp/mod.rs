@@ -1,6 +1,9 @@
 //! The radio, as one UDP socket. Nothing here blocks, and no error ends a daemon that runs: to the
 //! protocol, a frame that could not be sent is one more lost frame.
 
+mod everyone;
+mod routes;
+
 use std::{
     collections::VecDeque,
     io,
@@ -10,8 +13,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
 
+use self::everyone::Everyone;
+pub use self::routes::Routes;
 use super::timers;
 use crate::{config, control::Traffic};
 
@@ -25,8 +31,8 @@ pub struct Udp {
     /// `None` until the radio could first be opened.
     socket: Option<UdpSocket>,
     radio: config::Radio,
-    /// Where a frame for everyone goes.
-    everyone: Vec<SocketAddr>,
+    everyone: Everyone,
+    routes: Routes,
     /// The ends of the last datagrams sent, oldest first. A frame ends in its tag.
     sent: VecDeque<[u8; 16]>,
     failed: Option<Instant>,
@@ -56,15 +62,17 @@ impl Udp {
             traffic: Traffic::default(),
             socket,
             radio: radio.clone(),
-            everyone: radio.everyone(),
+            everyone: Everyone::new(radio.broadcast(), &radio.neighbours),
+            routes: Routes::new(radio),
             sent: VecDeque::new(),
             failed: None,
             quiet_since: Instant::now(),
         }
     }
 
-    pub fn everyone(&self) -> &[SocketAddr] {
-        &self.everyone
+    /// How many addresses a frame for everyone can go to.
+    pub fn addresses(&self) -> usize {
+        self.everyone.count()
     }
 
     pub fn socket(&self) -> Option<BorrowedFd<'_>> {
@@ -76,6 +84,7 @@ impl Udp {
         match self.socket.as_ref()?.recv_from(buffer) {
             Ok((len, from)) => {
                 self.quiet_since = Instant::now();
+                self.everyone.heard(self.quiet_since, from);
                 self.traffic.received += 1;
                 self.traffic.received_bytes += len as u64;
                 return Some((&buffer[..len], from));
@@ -93,7 +102,7 @@ impl Udp {
     }
 
     /// Sends the datagram to one address, or to everyone.
-    pub fn send(&mut self, to: Option<SocketAddr>, datagram: &[u8]) {
+    pub fn send(&mut self, to: Option<SocketAddrV4>, datagram: &[u8]) {
         if self.socket.is_none() {
             self.socket = bind(&self.radio, self.radio.bind).ok();
             self.socket.iter().for_each(|_| tracing::info!(event = "radio_opened"));
@@ -108,12 +117,15 @@ impl Udp {
             self.quiet_since = Instant::now();
             self.traffic.errors += u64::from(join(&SockRef::from(socket), group).is_err());
         }
-        let addresses = to.as_ref().map_or(&self.everyone[..], std::slice::from_ref);
         let mut failure = None;
-        for address in addresses {
-            failure = socket.send_to(datagram, address).err().or(failure);
+        let mut send = |address| {
+            failure = self.routes.send(socket, datagram, address).err().or(failure.take());
             self.traffic.sent += 1;
             self.traffic.sent_bytes += datagram.len() as u64;
+        };
+        match to {
+            Some(address) => send(address),
+            None => self.everyone.for_each(Instant::now(), || is_half_empty(socket), send),
         }
         self.sent.extend(datagram.last_chunk());
         if self.sent.len() > MAX_ECHOES {
@@ -125,8 +137,10 @@ impl Udp {
     }
 
     pub fn answer_probe(&mut self, to: SocketAddr, datagram: &[u8]) {
-        // The doctor asks again.
-        let _ = self.socket.as_ref().map(|socket| socket.send_to(datagram, to));
+        if let (Some(socket), SocketAddr::V4(to)) = (&self.socket, to) {
+            // The doctor asks again.
+            let _ = self.routes.send(socket, datagram, to);
+        }
     }
 
     fn recover(&mut self, error: &io::Error) {
@@ -137,7 +151,7 @@ impl Udp {
         self.failed = Some(Instant::now());
         if error.kind() == io::ErrorKind::WouldBlock || error.raw_os_error() == Some(libc::ENOBUFS) {
             return tracing::warn!(
-                "frames are being lost because the send buffer is full; is the radio slower than `rate`, or are listed neighbours off?"
+                "frames are being lost because the send buffer is full; is the radio slower than `rate`?"
             );
         }
         tracing::warn!(%error, "frames are being lost before the radio; is its interface up?");
@@ -147,6 +161,11 @@ impl Udp {
             self.socket = Some(socket);
         }
     }
+}
+
+/// Linux calls a UDP socket writable while over half of its send buffer is free.
+fn is_half_empty(socket: &UdpSocket) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1)
 }
 
 pub fn bind(radio: &config::Radio, address: SocketAddrV4) -> Result<UdpSocket> {
@@ -187,7 +206,7 @@ pub fn listening_address(radio: &config::Radio, address: SocketAddrV4) -> Result
 }
 
 /// Only the kernel knows a subnet's broadcast address: it refuses to connect an ordinary socket to one. Nothing is sent.
-fn reaches_many(to: SocketAddrV4) -> bool {
+pub fn reaches_many(to: SocketAddrV4) -> bool {
     let connect = || UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?.connect(to);
     to.ip().is_broadcast()
         || to.ip().is_multicast()

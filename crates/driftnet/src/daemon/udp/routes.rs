@@ -1,0 +1,80 @@
+//! Keeps frames off the default route, which may be a metered satellite link.
+//!
+//! A socket that is bound to `interface` can use no other. With none, Linux would fall back on the default route
+//! whenever the radio is down. So a frame then goes only where a narrower route leads, and is pinned to that route's
+//! interface: if the interface has gone down since the routes were read, the frame is lost and an error is counted.
+
+use std::{
+    cmp::Reverse,
+    io::{self, IoSlice},
+    net::{Ipv4Addr, SocketAddrV4, UdpSocket},
+    os::fd::AsRawFd,
+    time::Instant,
+};
+
+use nix::{
+    net::if_::if_nametoindex,
+    sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg},
+};
+
+use crate::{config, daemon::timers};
+
+pub struct Routes {
+    /// The config names the radio's interface, so whatever routes that has are meant.
+    is_bound: bool,
+    /// The address that the socket listens on, which its frames must come from.
+    source: Ipv4Addr,
+    /// In the order in which Linux tries them.
+    narrow: Vec<Route>,
+    read_at: Option<Instant>,
+}
+
+struct Route {
+    network: Ipv4Addr,
+    mask: Ipv4Addr,
+    interface: u32,
+}
+
+impl Routes {
+    pub fn new(radio: &config::Radio) -> Self {
+        let (is_bound, source) = (radio.interface.is_some(), *radio.bind.ip());
+        Self { is_bound, source, narrow: Vec::new(), read_at: None }
+    }
+
+    pub fn send(&mut self, socket: &UdpSocket, datagram: &[u8], to: SocketAddrV4) -> io::Result<()> {
+        if self.is_bound || to.ip().is_loopback() {
+            return socket.send_to(datagram, to).map(drop);
+        }
+        let way = libc::in_pktinfo {
+            ipi_ifindex: self.interface_to(*to.ip())? as i32,
+            ipi_spec_dst: libc::in_addr { s_addr: self.source.to_bits().to_be() },
+            ipi_addr: libc::in_addr { s_addr: 0 },
+        };
+        let (data, way) = ([IoSlice::new(datagram)], [ControlMessage::Ipv4PacketInfo(&way)]);
+        sendmsg(socket.as_raw_fd(), &data, &way, MsgFlags::empty(), Some(&SockaddrIn::from(to)))?;
+        Ok(())
+    }
+
+    fn interface_to(&mut self, to: Ipv4Addr) -> io::Result<u32> {
+        if self.read_at.is_none_or(|at| at.elapsed() >= timers::ROUTES_LIFETIME) {
+            (self.narrow, self.read_at) = (narrow_routes()?, Some(Instant::now()));
+        }
+        let route = self.narrow.iter().find(|route| to & route.mask == route.network);
+        route.map(|route| route.interface).ok_or_else(|| {
+            let why = format!("nothing leads to {to}, and a default route is used only with `interface`");
+            io::Error::new(io::ErrorKind::NetworkUnreachable, why)
+        })
+    }
+}
+
+fn narrow_routes() -> io::Result<Vec<Route>> {
+    let mut table = procfs::net::route().map_err(io::Error::other)?;
+    // A VPN writes its default route as two halves.
+    table.retain(|entry| entry.mask.to_bits().leading_ones() > 1);
+    table.sort_by_key(|entry| (Reverse(entry.mask), entry.metrics));
+    let routes = table.into_iter().filter_map(|entry| {
+        let interface = if_nametoindex(entry.iface.as_str()).ok()?;
+        Some(Route { network: entry.destination, mask: entry.mask, interface })
+    });
+    Ok(routes.collect())
+}
