@@ -34,7 +34,7 @@ class Tap:
             self.messages(sender, wire.messages_of(body))
 
     def symbol(self, sender, body):
-        place, data = body[: -wire.SYMBOL_SIZE], body[-wire.SYMBOL_SIZE :]
+        place, data = body[1 : -wire.SYMBOL_SIZE], body[-wire.SYMBOL_SIZE :]
         self.counts["symbols seen before" if place in self.symbols else "new symbols"] += 1
         if data.startswith(TAINT) or self.symbols.setdefault(place, hash(data)) != hash(data):
             self.note(sender, "sent_wrong", thing=f"a wrong symbol for {wire.place_of(body)}")

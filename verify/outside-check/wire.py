@@ -9,6 +9,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 MAX_DATAGRAM, HEADER, TAG, SYMBOL_SIZE, SIGNATURE = 1472, 7, 16, 1436, 64
 PROBE, FOUNDING_KEY = 0, 1
+# Kinds of body, besides that of messages.
+SYMBOL, FLOOR_SYMBOL = 0, 2
 # Kinds of message.
 HELLO, INVENTORY, WANT_RECORD, PIECE, TRANSFER, GRADIENT_ADVERT, REPORTS = range(7)
 CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED, PROOF = 8, 10, 12, 13, 14, 18
@@ -97,7 +99,7 @@ def take_string(data):
 
 
 def is_symbol(body):
-    return body[0] == 0
+    return body[0] in (SYMBOL, FLOOR_SYMBOL)
 
 
 def place_of(body):
