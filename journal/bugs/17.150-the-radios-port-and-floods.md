@@ -12,6 +12,8 @@ stranger from a client before the handshake.
 cannot end another user's process. A port below 1024 would need every station to change at the same moment, which no rollout can do.
 
 **What would work, and was not tried.** A systemd socket could hold the port from the boot on, and pass it through the launcher. That
-changes the units and the launcher, which no release by radio replaces. The flood needs a firewall that admits only the clients' addresses.
+changes the units and the launcher, which no release by radio replaces. It has two catches. A program of 0.3.0 or older in a slot would not
+know to use that socket, and could not open its own, so the unit would make it deaf. And a socket cannot be moved to another interface without
+`CAP_NET_RAW`, which the daemon must do when a radio is plugged in again. The flood needs a firewall that admits only the clients' addresses.
 
 **Expected to fail.** `another_program_cannot_keep_a_boat_off_the_air`. The flood has no test.

@@ -553,3 +553,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 23. Limits | Nothing expires, and no role has a threshold of keys | limit |  |
 | 23. Limits | Nothing ties two tracks' versions together | limit |  |
 | 23. Limits | The commands of 0.2.0 cannot read a shore that has a new kind of alert | limit | [23.150](23.150-old-commands-at-a-new-shore.md) |
+| 24. The radio's network | Listed neighbours that are away starve one that is there | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | Frames take the default route while the radio is down | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | `doctor` passes a radio that is in a bridge, has no address, or is sent to on another port | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | `doctor` gives up at a listed neighbour to which a routed mesh has no route | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
