@@ -139,6 +139,8 @@ pub enum Notice {
     InForce(Bytes),
     /// The end of a job that only shore asks for.
     Archived(Result<(), JobError>),
+    /// A `Job::SaveCountdowns` has ended. If it failed, the next makes up for that.
+    CountdownsSaved,
     /// The answer to a `Job::ListVolumes`.
     VolumesListed(Result<Vec<String>, JobError>),
     /// The answer to a `Job::ReadVolume`.

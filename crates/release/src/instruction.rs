@@ -33,7 +33,8 @@ pub enum Task {
 pub struct Hold {
     /// `None` for every track.
     pub track: Option<TrackName>,
-    /// When the order was given, by the clock in shore's lists.
+    /// A boat takes off the time by which the clock in shore's lists has passed this. Shore lists the seconds that are
+    /// left, with `u32::MAX` here. In shore's log, this is when the order was given.
     pub since: u32,
     pub length_s: u32,
 }

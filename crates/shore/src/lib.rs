@@ -12,6 +12,7 @@
 //! | `view` | What shore shows to the operator's tools. |
 //! | `backhaul` | The protocol by which shores and gateways share records, reports and chunks. |
 //! | `log` | The ordered log of orders and findings, and the state that it adds up to. Only these outlast a restart. |
+//! | `countdowns` | How much of each hold and holdback has passed, by no wall clock. |
 //! | `keys` | The rollout key, whether shore holds it or asks a signer. |
 //! | `delivery` | How far the newest release has spread, and when it should have arrived. |
 //! | `reports` | Each boat's latest report. |
@@ -20,6 +21,7 @@
 //! | `timers` | Every timeout and interval. |
 
 pub mod backhaul;
+mod countdowns;
 mod delivery;
 mod findings;
 mod keys;

@@ -46,6 +46,13 @@ pub(crate) const LOG_FETCH_TIMEOUT: Duration = seconds(60);
 /// The least time between two audit entries about logs that have arrived.
 pub(crate) const GOT_LOGS_INTERVAL: Duration = seconds(60);
 
+// Holds and holdbacks.
+
+/// How often shore saves what it has counted of them. A crash makes each last longer by this at most.
+pub(crate) const COUNTDOWN_SAVE_INTERVAL: Duration = seconds(10);
+/// The same once all are over, when the counts only say how long ago that was.
+pub(crate) const SPENT_COUNTDOWN_SAVE_INTERVAL: Duration = seconds(600);
+
 // Rollouts.
 
 /// How often shore judges the staged versions.

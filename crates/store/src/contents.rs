@@ -70,6 +70,8 @@ pub struct Contents {
     pub stop_owed_for: Option<Duration>,
     /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
     pub slowest_load_s: u32,
+    /// How much shore has counted of its holds and holdbacks, in its own format. `None` if that cannot be read.
+    pub countdowns: Option<Bytes>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
     /// Those of `records` that only the second place held. `None` if the store has no second place.
@@ -110,6 +112,7 @@ impl Contents {
             runs_from_memory: false,
             stop_owed_for: None,
             slowest_load_s: 0,
+            countdowns: None,
             notes: Vec::new(),
             from_second: None,
             second_is_unread: false,

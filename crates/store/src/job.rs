@@ -92,6 +92,8 @@ pub enum Job {
     SaveMeasurements(TrackName, Bytes),
     /// Replaces [`Contents::hold`](crate::Contents::hold). No record or revert waits for it.
     SaveHold(TrackName, Bytes),
+    /// Replaces [`Contents::countdowns`](crate::Contents::countdowns). No record waits for it.
+    SaveCountdowns(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -186,6 +188,8 @@ impl Job {
             }
             Self::Encode(..) | Self::ReadChunk(_) | Self::ListVolumes | Self::ReadVolume(_) => Lane::Encodes,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(..) => Lane::Builds,
+            // Only shore asks for it, which marks no version.
+            Self::SaveCountdowns(_) => Lane::Marks,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareModel(_) | Self::RestoreModel(_) | Self::SpareAudit(_) => {
                 Lane::Spares
@@ -222,6 +226,7 @@ pub enum Done {
     SaveOrders(Result<(), JobError>),
     SaveSummary(TrackName, Vec<Version>, Result<(), JobError>),
     Archive(Result<(), JobError>),
+    SaveCountdowns(Result<(), JobError>),
     ListVolumes(Result<Vec<String>, JobError>),
     ReadVolume(Option<VolumeFile>),
     SaveDelta(Release, Result<(), JobError>),

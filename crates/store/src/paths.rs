@@ -14,6 +14,7 @@ pub const VERSIONS: &str = "versions";
 pub const AUDIT: &str = "audit";
 
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
+pub(crate) const COUNTDOWNS: &str = "countdowns";
 pub(crate) const STARTS: &str = "starts";
 pub(crate) const MEASUREMENTS: &str = "measurements";
 pub(crate) const SHORE_HOLD: &str = "shore-hold";

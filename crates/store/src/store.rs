@@ -259,6 +259,10 @@ impl Store {
             Job::SaveSlowestLoad(track, seconds) => {
                 Done::SaveSlowestLoad(track, self.save_number(&of_track(paths::SLOWEST_LOAD, track), seconds))
             }
+            Job::SaveCountdowns(bytes) => {
+                let result = self.drafts.save(&*self.disk, paths::COUNTDOWNS.as_ref(), &bytes);
+                Done::SaveCountdowns(result.map_err(Into::into))
+            }
             Job::RemoveVersion(release) => {
                 Done::RemoveVersion(release.clone(), self.remove_version(&release))
             }

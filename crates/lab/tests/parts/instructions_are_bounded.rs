@@ -117,53 +117,29 @@ fn a_hold_is_listed_until_the_boat_confirms_that_very_order() {
     assert!(shore.view().boats.iter().all(|boat| boat.hold.unwrap().confirmed == (boat.id.0 != 9)));
 }
 
-/// Boat 1 obeys an order that shore has lost, whose number is ahead of the clock. Returns whether it counts as held by a
-/// new order, and whether it would take that.
+/// Boat 1 obeys an order that a restored shore has lost, whose number is ahead of the clock. Returns whether it counts as
+/// held by a new order, and whether it would take that.
 fn holding_a_boat_that_is_ahead(lead: u32, has_reported: bool) -> (bool, bool) {
     let mut shore = ShoreAlone::new();
+    shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0);
     let obeyed = shore.clock().0 + 6 + lead;
     shore.hear([if has_reported { 1 } else { 2 }], |report| report.health.shore_hold = Some(obeyed));
     shore.order(hold(boat(1))).unwrap().unwrap();
     shore.wait(600);
-    let number = shore.view().boats[0].hold_order.unwrap().number;
     shore.hear([1], |report| report.health.shore_hold = Some(obeyed));
-    (shore.view().boats[0].hold.is_none_or(|it| it.confirmed), number > obeyed)
+    let BoatView { hold, hold_order, .. } = shore.view().boats.remove(0);
+    (hold.is_none_or(|it| it.confirmed), hold_order.unwrap().number > obeyed)
 }
 
 #[test]
 fn a_new_hold_passes_the_number_of_one_that_shore_has_lost() {
-    for lead in [0, 1, 500] {
-        assert_eq!(holding_a_boat_that_is_ahead(lead, true), (false, true), "{lead}");
+    for has_reported in [true, false] {
+        for lead in [0, 1, 500, 1 << 30] {
+            assert_eq!(holding_a_boat_that_is_ahead(lead, has_reported), (false, true), "{lead}");
+        }
+        // A captured boat cannot use the numbers up.
+        assert_eq!(holding_a_boat_that_is_ahead(u32::MAX - (1 << 27), has_reported), (false, false));
     }
-    assert_eq!(holding_a_boat_that_is_ahead(1 << 30, true), (false, false));
-}
-
-#[test]
-fn or_stays_unconfirmed_if_the_boat_had_not_named_that_number_yet() {
-    assert!(!holding_a_boat_that_is_ahead(500, false).0);
-}
-
-/// A known issue: journal/bugs/12.151-a-holds-number-is-used-twice.md.
-#[test]
-#[should_panic(expected = "it counts as held")]
-fn even_if_the_two_numbers_are_the_same() {
-    assert!(!holding_a_boat_that_is_ahead(0, false).0, "it counts as held");
-}
-
-/// The shore starts with no link to the shared log, which may have later orders.
-#[test]
-fn a_shore_that_may_be_old_lists_a_hold_only_for_a_boat_that_is_behind_it() {
-    let mut shore = ShoreAlone::new();
-    shore.order(hold(Addressees::default())).unwrap().unwrap();
-    shore.wait(2);
-    let number = listed(&shore)[0].1;
-    shore.restart_among_several();
-    shore.wait(150);
-    shore.hear([1, 2], |it| {
-        it.health.shore_hold = Some(if it.boat.0 == 1 { number + 60 } else { number - 1 })
-    });
-    shore.wait(40);
-    assert_eq!(listed(&shore), [(BoatId(2), number)]);
 }
 
 #[test]
@@ -175,13 +151,14 @@ fn a_hold_ends_on_time_though_shore_restarts() {
     for left_s in [400, 200, 0] {
         shore.wait(195);
         shore.restart();
-        assert_eq!(shore.view().boats[6].hold.unwrap().left_s, left_s);
+        // Each restart loses what shore has counted since its last save.
+        let shown_s = shore.view().boats[6].hold.unwrap().left_s;
+        assert!((left_s..=left_s + 10).contains(&shown_s), "{shown_s}");
 
         // A boat that has been away until now takes the hold's end from the list.
-        let restarted = shore.clock().0;
         shore.wait(5);
         let MissingList { instructions, clock, .. } = &shore.missing_list;
         let Task::Hold(hold) = instructions[0].task else { panic!("{instructions:?}") };
-        assert_eq!((*clock, hold.left_s(*clock)), (restarted, left_s));
+        assert_eq!(hold.left_s(*clock), if left_s == 0 { 0 } else { shown_s });
     }
 }

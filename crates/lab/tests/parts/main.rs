@@ -9,6 +9,7 @@ mod three_shores;
 
 mod a_few_boats_decide_nothing;
 mod a_full_second_place_takes_rollbacks;
+mod a_hold_is_a_length_of_time;
 mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;

@@ -125,10 +125,8 @@ fn new_shores_begin_the_log_again_once_all_are_there_and_a_boat_has_been_met() {
     }
 }
 
-/// A known limit: the shared clock is not put forward while any hold runs.
 #[test]
-#[should_panic(expected = "the hold has ended")]
-fn a_shore_that_missed_a_hold_and_starts_first_keeps_to_a_clock_that_still_lags() {
+fn nor_does_the_clock_of_a_shore_that_missed_the_hold_and_starts_first() {
     let mut coast = ThreeShores::new();
     coast.order(FIRST, hold(600));
     for shore in ALL {

@@ -27,6 +27,7 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
     let rest = vec![
         Job::SaveStarts(TrackName::DEFAULT, 3),
+        Job::SaveCountdowns("counted".into()),
         Job::SaveMeasurements(TrackName::DEFAULT, "measured".into()),
         Job::SaveHold(TrackName::DEFAULT, "held".into()),
         Job::SaveRecords(forgotten.clone()),
@@ -160,6 +161,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveStarts(_, count) => contents.short_starts == *count,
         Job::SaveSlowestLoad(_, seconds) => contents.slowest_load_s == *seconds,
         Job::SaveHold(_, it) => contents.hold == driftnet_store::Reading::Found(it.clone()),
+        Job::SaveCountdowns(it) => contents.countdowns.as_ref() == Some(it),
         Job::SaveMeasurements(_, it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),

@@ -69,7 +69,7 @@ fn away_while_shore_restarts() -> [String; 7] {
 }
 
 #[test]
-fn a_hold_ends_on_time_for_a_boat_that_is_away_while_shore_restarts() {
+fn a_hold_for_a_boat_that_is_away_lasts_longer_only_by_shores_downtime() {
     for (radio, seed) in RADIOS.into_iter().flat_map(|radio| [(radio, 1), (radio, 2)]) {
         let mut story =
             scenario(&format!("{radio}\nloss = 0.3"), &away_while_shore_restarts(), "running = 2");
@@ -78,15 +78,16 @@ fn a_hold_ends_on_time_for_a_boat_that_is_away_while_shore_restarts() {
             sim::run(&Scenario { seed, ..story }, sim::Options::default()).unwrap();
         assert!(report.passed(), "{report}");
         let switched = activations(&Run { report, history }, "boat12", 2)[0];
-        assert!((720.0..750.0).contains(&switched), "{switched}");
+        // Shore does not count the 30 s for which it was down, nor the last 10 s at most before that.
+        assert!((750.0..790.0).contains(&switched), "{switched}");
     }
 }
 
 #[test]
 fn both_orders_wait_for_a_boat_that_is_away_while_shore_restarts() {
     on_both_radios(&away_while_shore_restarts(), "running = 2", |run| {
-        // This shore loses its wall clock at a restart, so the hold may last its length from when the boat hears it.
-        assert!((720.0..1120.0).contains(&activations(run, "boat12", 2)[0]));
+        // This shore loses its wall clock at a restart, which changes nothing.
+        assert!((750.0..790.0).contains(&activations(run, "boat12", 2)[0]));
         assert!(matches!(logs_of(run, "boat12")[..], [400.0..700.0]));
         for boat in (1..=11).map(|number| format!("boat{number}")) {
             assert!(matches!(logs_of(run, &boat)[..], [0.0..150.0]), "{boat}: {:?}", logs_of(run, &boat));

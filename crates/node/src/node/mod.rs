@@ -308,6 +308,7 @@ impl Node {
             Done::RestoreModel(release, result) => return self.handle_model_restored(&release, result),
             Done::SpareAudit(result) => return self.handle_audit_spared(result),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
+            Done::SaveCountdowns(_) => out.notice(Notice::CountdownsSaved),
             Done::ListVolumes(names) => out.notice(Notice::VolumesListed(names)),
             Done::ReadVolume(file) => out.notice(Notice::VolumeRead(file)),
             Done::SaveDelta(release, result) => {

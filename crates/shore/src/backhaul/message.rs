@@ -7,7 +7,7 @@ use driftnet_node::wire::{Digest, RecordTag, RouteAdvert};
 use driftnet_release::{BitSet, Part, ReleaseId};
 use serde::{Deserialize, Serialize};
 
-use crate::findings::Trouble;
+use crate::{countdowns::Counts, findings::Trouble};
 
 /// A rollback waits for the piece that is being sent.
 pub(crate) const PIECE: usize = 16 << 10;
@@ -50,7 +50,8 @@ pub(crate) enum Body {
     Archive(ArchiveMessage),
     /// The note of a token's revocation, which has taken effect at the sender.
     Revoked(Bytes),
-    Clock(ClockReading),
+    /// A shore on 0.3.0 sends this, and its contents are passed over.
+    Clock,
     /// The sender's part in the searches for models, as on the air. A station that sends this also answers `WantFrom`.
     Search(Vec<RouteAdvert>),
     /// Asks for any chunk, from this offset on.
@@ -68,6 +69,8 @@ pub(crate) enum Body {
     Digest(Digest),
     /// A signed summary of one track's rollbacks.
     Summary(Bytes),
+    /// How much the sending shore has counted of each hold and holdback.
+    Countdowns(Counts),
 }
 
 impl Body {
@@ -84,17 +87,6 @@ impl Body {
             _ => Self::ModelPiece { chunk, offset, bytes },
         }
     }
-}
-
-/// The clock by which a shore dates its stages, holds and lists.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct ClockReading {
-    /// The boot of the run that started this clock, and how long ago that was.
-    pub origin: u32,
-    pub age_s: u32,
-    pub seconds: u32,
-    /// What the sender's wall clock reads.
-    pub wall_seconds: u32,
 }
 
 /// How shores copy the audit log's archived volumes to each other.

@@ -20,7 +20,7 @@ use driftnet_release::{BoatId, Part};
 pub use self::message::{Message, Priority};
 use self::{chunks::Exchange, proof::Proof, records::Records, summaries::Summaries};
 pub(crate) use self::{
-    message::{ArchiveMessage, Body, ClockReading, PIECE, Standing},
+    message::{ArchiveMessage, Body, PIECE, Standing},
     records::{fingerprint, in_verifiable_order},
 };
 use crate::timers::{ADVERT_INTERVAL, HELLO_INTERVAL};
@@ -174,7 +174,8 @@ impl Backhaul {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
             // Only one of several shores has a use for these, and takes them before they get here.
-            Body::Archive(_) | Body::Revoked(_) | Body::Clock(_) => {}
+            Body::Archive(_) | Body::Revoked(_) | Body::Countdowns(_) => {}
+            Body::Clock => {}
         }
         needs_review
     }

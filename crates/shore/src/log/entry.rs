@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, Position, Runners, Sharing, State, Term};
+use super::{Counted, EntryId, Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -82,6 +82,12 @@ pub struct Basis {
     /// With a hold: a number that one of its boats obeys, and that the log has yet to reach.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) obeyed: Option<u32>,
+    /// With a hold that is a length of time, and not a date.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) counted: Option<Counted>,
+    /// With such a hold: those up to this number are so long over that no boat can need them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) forgets_up_to: Option<u32>,
     /// With a heading: the state before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) snapshot: Option<Box<State>>,
@@ -132,7 +138,7 @@ pub enum AuditAction {
         boats: u32,
         by: Author,
     },
-    /// The operator has put these boats on hold, or ended their holds. `whom` says in words how they were named.
+    /// These boats are put on hold, or their holds are ended. `whom` says in words how they were named.
     Held {
         whom: String,
         hold: Hold,

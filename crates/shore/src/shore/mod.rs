@@ -5,6 +5,7 @@
 //! | `desk` | Takes the operator's orders, and writes all that shore decides to the log. |
 //! | `rollout` | Draws stages, judges them, and takes the step that a verdict calls for. |
 //! | `lists` | Signs the missing-report lists, which also carry holds and requests for logs. |
+//! | `counting` | Counts down the holds and the holdbacks. |
 //! | `alerts` | Finds what needs the operator. |
 //! | `reverts` | Decides which boats may still run a rolled-back version. |
 //! | `proof` | Says whether shore has shown that it lacks nothing that was confirmed. |
@@ -15,6 +16,7 @@
 
 mod alerts;
 mod cluster;
+mod counting;
 mod delivery;
 mod desk;
 mod lists;
@@ -35,8 +37,9 @@ use driftnet_store::Contents;
 use self::{
     alerts::Troubles,
     cluster::Cluster,
+    counting::Counting,
     desk::Desk,
-    lists::{Logs, MissingLists, Questions},
+    lists::{HoldNumbers, Logs, MissingLists, Questions},
     recovery::Recovery,
     rollout::Judging,
     tracks::OtherTracks,
@@ -71,6 +74,7 @@ pub struct Shore {
     volumes: Volumes,
     state: State,
     revision: Revision,
+    counting: Counting,
 
     // Each part below is rebuilt after a start.
     answers: Answers,
@@ -83,6 +87,7 @@ pub struct Shore {
     tracker: Option<Tracker>,
     second_shore: SecondShore,
     missing_lists: MissingLists,
+    hold_numbers: HoldNumbers,
     logs: Logs,
     questions: Questions,
     reports: ReportTable,
@@ -122,6 +127,7 @@ impl Shore {
         let volumes = Volumes::new(settings.retention.audit_volumes.get());
         let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
         let second_is_blank = contents.second_is_blank;
+        let counting = Counting::resume(now, contents.countdowns.as_deref());
         let mut node = Node::new(settings, contents, now);
         if cluster.is_some() {
             node.hold_submissions();
@@ -130,6 +136,8 @@ impl Shore {
             reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot(), cluster.is_none()),
             missing_lists: MissingLists::new(now),
+            hold_numbers: HoldNumbers::default(),
+            counting,
             logs: Logs::default(),
             summary_due_since: None,
             questions: Questions::new(now, node.boot()),
@@ -159,6 +167,7 @@ impl Shore {
             other_tracks: OtherTracks::new(),
         };
         shore.state.follow(&shore.log, &mut shore.revision);
+        shore.note_holds_found();
         if second_is_blank {
             shore.on_each_track(Self::handle_blank_second);
         }
@@ -209,11 +218,14 @@ impl Shore {
                     return self.handle_log_piece(&bytes);
                 };
                 self.answers.note(&report);
-                self.on_track(report.track, |shore| shore.reports.enter(shore.now, report));
+                let (track, boat) = (report.track, report.boat);
+                self.on_track(track, |shore| shore.reports.enter(shore.now, report));
+                self.on_track(track, |shore| shore.note_first_word(boat));
             }
             Notice::Saving(records, ticket) => self.annotate(records, ticket),
             Notice::StageSaved(stage) => self.on_track(stage.track, |shore| shore.announce_cohort(&stage)),
             Notice::InForce(note) => self.handle_committed(&note),
+            Notice::CountdownsSaved => self.counting.is_saving = false,
             Notice::Archived(result) => self.handle_archived(result),
             Notice::VolumesListed(Ok(names)) => self.ask_for_other_volumes(names),
             Notice::VolumesListed(Err(error)) => self.out.disk_error(&error),
@@ -262,7 +274,8 @@ impl Shore {
         {
             return;
         }
-        if self.watch_if_due() {
+        let has_watched = self.watch_if_due();
+        if has_watched {
             self.log_catching_up();
             self.note_arrived_logs();
             self.on_each_track(|shore| {
@@ -275,10 +288,13 @@ impl Shore {
         }
         if !self.recall_the_sick() && self.may_steer() {
             // Any later entry would void a stage that is still on its way to the disk.
-            self.on_any_track(|shore| {
+            let is_busy = self.on_any_track(|shore| {
                 shore.steer();
                 shore.node.is_saving() || !shore.may_steer()
             });
+            if has_watched && !is_busy {
+                self.give_a_hold_again();
+            }
         }
     }
 }

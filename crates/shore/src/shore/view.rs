@@ -9,7 +9,7 @@ use driftnet_release::{
 use super::Shore;
 use crate::{
     orders::Watch,
-    view::{BoatView, FleetView, HoldOrder, TrialView},
+    view::{BoatView, FleetView, TrialView},
 };
 
 impl Shore {
@@ -21,7 +21,6 @@ impl Shore {
         let lost = self.judging.lost();
         let fallen = &self.judging.fallen() - &lost;
         let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
-        let orders = self.state.instructions.holds(self.track, self.verdict_clock().0);
         let (forbidden, trust) = (self.forbidden(), ledger.trust());
         let enrolled = self.credentials.roster.ever_enrolled(trust);
         let (revoked, fleet): (Vec<_>, Vec<_>) = enrolled
@@ -52,10 +51,8 @@ impl Shore {
                 baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
-                hold: holds.get(&id).copied(),
-                hold_order: orders
-                    .get(&id)
-                    .map(|&(number, hold)| HoldOrder { number, length_s: hold.length_s }),
+                hold: holds.get(&id).and_then(|&(_, shown)| shown),
+                hold_order: holds.get(&id).map(|&(order, _)| order),
                 log_awaited: awaited_logs.contains(id.0),
             }
         });

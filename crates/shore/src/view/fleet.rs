@@ -190,6 +190,9 @@ pub struct HoldOrder {
     /// A boat confirms the order by naming this in its reports.
     pub number: u32,
     pub length_s: u32,
+    /// If shore has given an order again or ended it on time, the number that the order first had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<u32>,
 }
 
 impl Addressees {

@@ -78,6 +78,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::ReadChunk(_, result) => result.map(drop),
         Done::SaveOrders(result)
         | Done::SaveChunk(_, result)
+        | Done::SaveCountdowns(result)
         | Done::SaveMeasurements(_, result)
         | Done::SaveHold(_, result)
         | Done::SaveSummary(.., result)

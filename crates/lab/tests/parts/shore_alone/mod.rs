@@ -33,7 +33,7 @@ pub static RELEASE: LazyLock<Published> =
     LazyLock::new(|| FLEET.publish(&FLEET.factory, one_file(&noise(1, 2000))));
 static SHORE: LazyLock<Credentials> = LazyLock::new(|| credentials(vec![FLEET.rollout_key.clone()]));
 
-fn credentials(keys: Vec<Secret<role::Rollout>>) -> Credentials {
+pub fn credentials(keys: Vec<Secret<role::Rollout>>) -> Credentials {
     let member = |boat| Member { id: BoatId(boat), name: format!("boat{boat}"), key: key(boat).public() };
     let roster = Roster { boats: (1..=BOATS).map(member).collect() }.sign(&FLEET.root, &FLEET.trust);
     Credentials::new(keys, Roster::verify(&roster, &FLEET.trust).unwrap())
@@ -95,6 +95,8 @@ pub struct ShoreAlone {
     /// The number that shore has at its next start, and how fast its wall clock is then.
     pub id: BoatId,
     pub clock_lead_s: u64,
+    /// How far ahead the boats take shore's clock to be.
+    pub heard_lead_s: u32,
     pub signer: OutsideSigner,
     pub node: Station,
     pub disk: Arc<MemoryDisk>,
@@ -136,6 +138,7 @@ impl ShoreAlone {
         let mut station = Self {
             id: BoatId::SHORE,
             clock_lead_s: 0,
+            heard_lead_s: 0,
             signer: OutsideSigner::default(),
             node,
             disk,
@@ -211,7 +214,7 @@ impl ShoreAlone {
         true
     }
 
-    fn restart_as(&mut self, credentials: Credentials) {
+    pub fn restart_as(&mut self, credentials: Credentials) {
         (self.node, self.store) = start(&self.disk, (self.now, self.clock_lead_s), self.id, credentials);
         self.answers.clear();
         self.jobs.clear();
@@ -233,6 +236,11 @@ impl ShoreAlone {
     pub fn add_notes(&mut self, notes: Vec<Bytes>) {
         let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
         self.store.run(Job::SaveOrders { sure, refusable: Vec::new() });
+    }
+
+    /// Only the next start finds it.
+    pub fn add_record(&mut self, record: Verified<Record>) {
+        self.store.run(Job::SaveRecords(vec![record]));
     }
 
     /// `None` if the power was cut before the answer.
@@ -297,7 +305,7 @@ impl ShoreAlone {
 
     /// Shore's wall clock began with the test.
     pub fn clock(&self) -> Clock {
-        Clock(self.now.as_secs() as u32)
+        Clock(self.now.as_secs() as u32 + self.heard_lead_s)
     }
 
     pub fn has_logged(&self, test: impl Fn(&AuditAction) -> bool) -> bool {

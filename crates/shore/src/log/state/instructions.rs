@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{BitSet, BoatId, Hold, Instruction, Task, TrackName};
+use driftnet_release::{BitSet, BoatId, Epoch, Hold, Instruction, Task, TrackName};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{AuditAction, Entry};
+use crate::{
+    countdowns::Wait,
+    log::{AuditAction, Entry},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -16,6 +19,38 @@ pub(crate) struct Instructions {
     /// The last number before the latest restore.
     #[serde(skip_serializing_if = "Option::is_none")]
     restored_after: Option<u32>,
+    /// The standing holds that are counted down, by number. Any other runs from its date, as earlier releases had it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    counted: BTreeMap<u32, Counted>,
+}
+
+/// What the log notes with a hold that is counted down.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Counted {
+    /// The keys that were in force when it was entered.
+    pub epoch: Epoch,
+    /// If shore gave it by itself: the number of the operator's order that it stands in for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<u32>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct StandingHold {
+    pub number: u32,
+    pub hold: Hold,
+    pub counted: Option<Counted>,
+}
+
+impl StandingHold {
+    /// The number under which the operator ordered it.
+    pub fn first_number(&self) -> u32 {
+        self.counted.and_then(|it| it.repeats).unwrap_or(self.number)
+    }
+
+    pub fn wait(&self) -> Option<Wait> {
+        let Hold { since, length_s, .. } = self.hold;
+        self.counted.map(|_| Wait::Hold { number: self.number, since, length_s })
+    }
 }
 
 impl Instructions {
@@ -30,7 +65,13 @@ impl Instructions {
                     |task| matches!(task, Task::Hold(old) if hold.track.is_none() || hold.track == old.track);
                 self.remove(boats, |it| is_replaced(it.task));
                 self.last_number = self.last_number.max(entry.basis.obeyed.unwrap_or(0));
+                let is_forgotten = |number| Some(number) <= entry.basis.forgets_up_to;
+                self.standing
+                    .retain(|it| !(self.counted.contains_key(&it.number) && is_forgotten(it.number)));
                 self.add(hold.since, Task::Hold(*hold), boats);
+                self.counted.extend(entry.basis.counted.map(|it| (self.last_number, it)));
+                self.counted
+                    .retain(|number, _| self.standing.binary_search_by_key(number, |it| it.number).is_ok());
             }
             AuditAction::AskedForLogs { clock, boats, .. } => {
                 self.remove(boats, |it| it.task == Task::SendLog);
@@ -44,8 +85,8 @@ impl Instructions {
         }
     }
 
-    pub fn has_reached(&self, number: u32) -> bool {
-        number <= self.last_number
+    pub fn last_number(&self) -> u32 {
+        self.last_number
     }
 
     /// Whether the order is from a backup, so that one which is lost may have replaced it.
@@ -56,7 +97,9 @@ impl Instructions {
     /// Numbers keep up with the clock, so that those of a shore which has lost its log still pass the ones that boats have.
     fn add(&mut self, clock: u32, task: Task, boats: &BitSet) {
         self.last_number = self.last_number.saturating_add(1).max(clock);
-        self.standing.retain(|it| !matches!(it.task, Task::Hold(hold) if is_forgotten(hold, clock)));
+        let is_long_past =
+            |task| matches!(task, Task::Hold(it) if clock.saturating_sub(it.since) >= Hold::LONGEST_S);
+        self.standing.retain(|it| self.counted.contains_key(&it.number) || !is_long_past(it.task));
         self.standing.extend(Instruction::for_boats(self.last_number, task, boats));
     }
 
@@ -71,12 +114,30 @@ impl Instructions {
         Some(self.standing.iter().rfind(|it| it.task != Task::SendLog)?.number)
     }
 
-    /// Each boat's latest hold on this track, with its number.
-    pub fn holds(&self, track: TrackName, clock: u32) -> BTreeMap<BoatId, (u32, Hold)> {
-        self.by_boat(|it| match it.task {
-            Task::Hold(hold) if hold.covers(track) && !is_forgotten(hold, clock) => Some((it.number, hold)),
-            _ => None,
-        })
+    /// The hold that a standing instruction gives, if it is no request for logs.
+    pub fn hold_in(&self, &Instruction { number, task, .. }: &Instruction) -> Option<StandingHold> {
+        let Task::Hold(hold) = task else { return None };
+        Some(StandingHold { number, hold, counted: self.counted.get(&number).copied() })
+    }
+
+    /// Oldest first. A hold for many boats may come more than once.
+    pub fn all_holds(&self) -> impl Iterator<Item = StandingHold> {
+        self.standing.iter().filter_map(|it| self.hold_in(it))
+    }
+
+    /// Each boat's latest hold on this track, of those that `counts` picks.
+    pub fn holds(
+        &self,
+        track: TrackName,
+        counts: impl Fn(&StandingHold) -> bool,
+    ) -> BTreeMap<BoatId, StandingHold> {
+        self.by_boat(|it| self.hold_in(it).filter(|it| it.hold.covers(track) && counts(it)))
+    }
+
+    /// The boats that have a hold with a higher number, on any track.
+    pub fn boats_held_after(&self, number: u32) -> BitSet {
+        let later = self.standing.iter().filter(|it| it.number > number && it.task != Task::SendLog);
+        later.flat_map(Instruction::boats).map(|boat| boat.0).collect()
     }
 
     /// The boats whose logs are wanted, each with the number of that request.
@@ -88,9 +149,4 @@ impl Instructions {
         let valued = self.standing.iter().filter_map(|it| Some((it, value(it)?)));
         valued.flat_map(|(it, value)| it.boats().map(move |boat| (boat, value))).collect()
     }
-}
-
-/// A hold that has run out must still reach a boat that was away, for as long as the one that it replaced could last there.
-fn is_forgotten(hold: Hold, clock: u32) -> bool {
-    clock.saturating_sub(hold.since) >= Hold::LONGEST_S
 }

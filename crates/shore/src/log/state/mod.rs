@@ -24,6 +24,7 @@ use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::exposure::{Exposures, Runners};
+pub(crate) use self::instructions::{Counted, StandingHold};
 use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };

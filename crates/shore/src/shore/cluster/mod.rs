@@ -6,13 +6,12 @@
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
 //! - `reads`, `vouching`: how a shore proves that it has read the shared log, and that the log itself lacks nothing.
-//! - `company`, `clocks`: the other shores that are known, and the one clock that they all go by.
+//! - `company`: the other shores that are known.
 //! - `charge`: which shore leads, judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
 mod archives;
 mod charge;
-mod clocks;
 mod company;
 mod confirming;
 mod orders;
@@ -58,7 +57,6 @@ pub(crate) struct Cluster {
     vouching: vouching::Vouching,
     charge: charge::Charge,
     company: company::Company,
-    clocks: clocks::Clocks,
     /// The longest log that a connected shore has told of.
     longest_heard: u64,
     /// Whether this shore asks for the lead.
@@ -99,8 +97,8 @@ impl Shore {
                 self.handle_revoked(from, note);
                 true
             }
-            (Input::Message(from, Message(Body::Clock(reading))), Some(_)) if from.is_shore() => {
-                return self.handle_clock(from, reading);
+            (Input::Message(from, Message(Body::Countdowns(counts))), Some(_)) if from.is_shore() => {
+                return self.counting.countdowns.merge(now, counts);
             }
             (input, cluster) => {
                 match (&input, cluster) {
@@ -146,7 +144,6 @@ impl Shore {
             {
                 cluster.log.read_now();
             }
-            self.review_clock();
             self.found_log_again_if_lost();
             self.review_vouching();
             self.review_charge();

@@ -61,7 +61,7 @@ impl Proposal {
     pub(crate) fn needs_majority(&self) -> bool {
         match self.entry.action {
             AuditAction::RolledBack { .. } | AuditAction::TokenRevoked { .. } => false,
-            AuditAction::Ended(_) | AuditAction::Heading(_) => true,
+            AuditAction::Ended(_) | AuditAction::Heading(_) | AuditAction::Held { .. } => true,
             _ => self.ticket.is_some(),
         }
     }

@@ -47,6 +47,7 @@ impl Shore {
                 let cluster = self.cluster();
                 if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
                     self.compare_past_with_log();
+                    self.note_holds_found();
                     let cluster = self.cluster();
                     (cluster.has_read_log, cluster.has_shared) = (true, true);
                 }

@@ -153,7 +153,7 @@ impl Shore {
         }
     }
 
-    fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
+    pub(crate) fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
         let who = ticket.and_then(|ticket| Some(self.desk.callers.get(&ticket)?.name.clone()));
         let is_complete = action == AuditAction::Ended(Ending::Complete);
         let held_back = is_complete.then(|| self.view(self.now).held_back(version)).flatten().map(Box::new);
@@ -165,9 +165,7 @@ impl Shore {
         if entry.action == AuditAction::CaughtUp {
             entry.basis.runners = self.node.ledgers().iter().filter_map(|it| self.missed(it)).collect();
         }
-        if let AuditAction::Held { hold, boats, .. } = &entry.action {
-            entry.basis.obeyed = self.lost_number(boats, hold.since);
-        }
+        self.add_basis_of_hold(&mut entry);
         Entry { who, held_back, track: self.track, ..entry }
     }
 

@@ -1,11 +1,17 @@
 //! What shore's missing-report lists say, and when shore signs one.
 //!
-//! - `instructions`, `boat_logs`: the holds and the requests for logs that the lists carry.
+//! - `instructions`, `turns`: which orders for particular boats a list carries.
+//! - `holds`, `numbers`, `own_orders`: the operator's holds, their numbers, and those that shore gives again or ends.
+//! - `boat_logs`: the requests for logs.
 //! - `questions`: what a shore without the rollout key sends in place of lists.
 
 mod boat_logs;
+mod holds;
 mod instructions;
+mod numbers;
+mod own_orders;
 mod questions;
+mod turns;
 
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
@@ -13,7 +19,7 @@ use driftnet_base::{Time, backoff};
 use driftnet_node::HEARTBEAT;
 use driftnet_release::{BoatId, MissingList, Page, Public, Roster, Stamp, role};
 
-pub(super) use self::{boat_logs::Logs, questions::Questions};
+pub(super) use self::{boat_logs::Logs, numbers::HoldNumbers, questions::Questions};
 use super::Shore;
 use crate::{
     reports::{Heard, LEADER, ReportTable, room_in},
@@ -162,7 +168,8 @@ impl Shore {
         self.missing_lists.latest_hold = latest_hold;
         let repeat = self.missing_lists.repeat;
         let is_repeat = |last: &MissingList| {
-            (&last.polled, last.signer, &last.instructions) == (&list.polled, list.signer, &list.instructions)
+            (&last.polled, last.signer) == (&list.polled, list.signer)
+                && instructions::are_the_same_orders(&last.instructions, &list.instructions)
         };
         let is_urgent = follows_a_stage
             || self.answers.are_owed()

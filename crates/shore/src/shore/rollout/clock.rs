@@ -1,14 +1,11 @@
 //! The seconds by which stages are dated, and by which boats line up their measurements.
 //!
-//! The clock starts from the wall clock, so that a holdback also runs out while shore is down. From there it only counts,
-//! and it never reads less than a signed stage says. A wrong wall clock can therefore move the end of a holdback, and
-//! nothing else.
+//! The clock starts from the wall clock. From there it only counts, and it never reads less than a signed stage says.
+//! Holds and holdbacks do not go by it: they are [counted down](crate::countdowns).
 
 use driftnet_base::Time;
 use driftnet_node::Ledger;
 use driftnet_release::{Epoch, verdict::Clock};
-
-use crate::shore::Shore;
 
 #[derive(Clone)]
 pub(super) struct ShoreClock {
@@ -43,19 +40,5 @@ impl ShoreClock {
 
     pub fn put_forward_to(&mut self, now: Time, reading: u32) {
         self.lead.0 += reading.saturating_sub(self.at(now).0);
-    }
-}
-
-impl Shore {
-    /// What the clock would read if nothing had put it forward.
-    pub(crate) fn counted_seconds(&self) -> u32 {
-        self.verdict_clock().0 - self.judging.clock.lead.0
-    }
-
-    pub(crate) fn set_counted_seconds(&mut self, seconds: u32) {
-        let started = self.judging.clock.started;
-        let at_start = u64::from(seconds).saturating_sub((self.now - started).as_secs());
-        self.judging.clock = ShoreClock::new(started, at_start);
-        self.on_each_track(|shore| shore.judging.stop());
     }
 }

@@ -135,7 +135,7 @@ impl Shore {
             let next_kind = kinds.len();
             let kind = *kinds.entry(trust.labels_of(id)).or_insert(next_kind);
             let is_on_hold = self.reports.report(id).is_some_and(|report| report.health.is_held)
-                || holds.get(&id).is_some_and(|hold| hold.left_s > 0);
+                || holds.get(&id).and_then(|(_, shown)| *shown).is_some_and(|hold| hold.left_s > 0);
             Candidate { id, kind, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
         };
         let mut tour: Vec<_> = boats.map(candidate).collect();

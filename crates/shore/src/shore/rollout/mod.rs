@@ -42,6 +42,7 @@ impl Shore {
             return false;
         }
         self.look_at = self.now + JUDGE_INTERVAL;
+        self.count_down();
         self.on_each_track(Self::watch_reverts);
         if self.is_in_charge() && self.stands_by() {
             self.on_each_track(|shore| {

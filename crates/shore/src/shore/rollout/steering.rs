@@ -120,12 +120,6 @@ impl Shore {
         Some(Step::ending_holdback(stage, &settings))
     }
 
-    /// How much longer a release's newest stage holds boats back. `None` if it holds none.
-    pub(crate) fn hold_back_left_s(&self, stage: &Stage) -> Option<u32> {
-        let until = stage.plan.signed_at.0.saturating_add(stage.hold_back_s);
-        (!stage.plan.lots.held.is_empty()).then(|| until.saturating_sub(self.verdict_clock().0))
-    }
-
     /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
     fn advance(&mut self, step: &Step) -> Result<bool, Refusal> {
         let attempt = (step.staging.version, step.staging.percent);

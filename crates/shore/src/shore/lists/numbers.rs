@@ -1,0 +1,102 @@
+//! The numbers of holds. A boat takes an order only if its number is higher than that of the last.
+//!
+//! A shore that has lost some of its log does not know the last number. So a new order passes every number that a
+//! checkpoint or one of its boats has named. If shore hears of one only after the order, it gives the order again. It
+//! does that only for an order of this run, since any other may be older than the one that was lost.
+
+use std::collections::BTreeMap;
+
+use driftnet_release::{BitSet, BoatId, Epoch, TrackName};
+
+use crate::{log::StandingHold, shore::Shore};
+
+/// No clock takes the numbers past this, which leaves 268 million orders.
+const CEILING: u32 = u32::MAX - (1 << 28);
+/// Above the ceiling, a captured boat can waste at most this many numbers at a time.
+const LONGEST_STRIDE: u32 = 4096;
+
+/// What this run has learnt of the numbers in use.
+pub(crate) struct HoldNumbers {
+    /// Orders up to this number were in the log before this run had read it, when these keys were in force.
+    found: (u32, Epoch),
+    /// The highest number that the fleet has seen, of an order that the log lacks.
+    lost: u32,
+    /// For each boat that has reported, the highest number that its first report showed to be used up.
+    used_up: BTreeMap<(TrackName, BoatId), u32>,
+}
+
+impl Default for HoldNumbers {
+    fn default() -> Self {
+        Self { found: (0, Epoch::FIRST), lost: 0, used_up: BTreeMap::new() }
+    }
+}
+
+impl Shore {
+    /// The fleet has seen the hold with this number, by the word of a checkpoint that `is_in_log`, or that the log lacks.
+    pub fn note_hold_number(&mut self, number: u32, is_in_log: bool) {
+        if (!is_in_log || number > self.state.instructions.last_number()) && self.is_credible(number) {
+            self.hold_numbers.lost = self.hold_numbers.lost.max(number);
+        }
+    }
+
+    /// The highest number that any boat is known to have been given.
+    pub fn last_hold_number(&self) -> u32 {
+        self.state.instructions.last_number().max(self.hold_numbers.lost)
+    }
+
+    /// Takes the orders that are now in the log to be older than this run.
+    pub(crate) fn note_holds_found(&mut self) {
+        self.hold_numbers.found = (self.state.instructions.last_number(), self.node.ledger().trust().epoch());
+    }
+
+    /// Call with each boat whose report has been entered.
+    pub(crate) fn note_first_word(&mut self, boat: BoatId) {
+        let Some(report) = self.reports.report(boat) else { return };
+        let obeyed = report.health.shore_hold.filter(|&it| self.is_credible(it)).unwrap_or(0);
+        // As a rule, a boat that names one of this shore's orders has heard that very order.
+        let may_be_another = obeyed <= self.hold_numbers.lost || self.state.branches.awaits_catching_up();
+        let used_up = if may_be_another { obeyed } else { obeyed - 1 };
+        self.hold_numbers.used_up.entry((self.track, boat)).or_insert(used_up);
+    }
+
+    /// An order's number is at least this, which as a rule is enough to pass those of a lost log.
+    pub(super) fn date_of_an_order(&self) -> u32 {
+        self.verdict_clock().0.min(CEILING)
+    }
+
+    /// The number that a new order for these boats must pass, if the log has yet to reach it.
+    pub(super) fn number_to_pass(&self, boats: &BitSet) -> Option<u32> {
+        let tables = self.other_tracks.values().map(|it| &it.reports).chain([&self.reports]);
+        let obeyed =
+            tables.flat_map(|it| boats.iter().filter_map(|boat| it.report(BoatId(boat))?.health.shore_hold));
+        let used_up = self.hold_numbers.used_up.iter().filter(|((_, boat), _)| boats.contains(boat.0));
+        let named = obeyed.filter(|&it| self.is_credible(it)).chain(used_up.map(|(_, &number)| number));
+        named.chain([self.hold_numbers.lost]).max().filter(|&it| it > self.state.instructions.last_number())
+    }
+
+    pub(super) fn is_credible(&self, number: u32) -> bool {
+        number <= self.state.instructions.last_number().max(CEILING).saturating_add(LONGEST_STRIDE)
+    }
+
+    /// Whether the hold was ordered in this run, under a number that the boat may have been given before.
+    pub(super) fn is_outnumbered(&self, track: TrackName, boat: BoatId, standing: &StandingHold) -> bool {
+        let HoldNumbers { used_up, lost, .. } = &self.hold_numbers;
+        self.is_of_this_run(standing) && standing.number <= *used_up.get(&(track, boat)).unwrap_or(lost)
+    }
+
+    pub(super) fn is_of_this_run(&self, standing: &StandingHold) -> bool {
+        standing.first_number() > self.hold_numbers.found.0
+    }
+
+    /// Whether an order that is lost may have replaced this one.
+    pub(super) fn is_from_a_backup(&self, standing: &StandingHold) -> bool {
+        self.state.instructions.is_from_a_backup(standing.first_number())
+    }
+
+    /// Whether the hold was entered under the keys in force. Under a new key a boat takes any order that it hears,
+    /// whatever its number, so no other may be listed.
+    pub(super) fn is_under_these_keys(&self, standing: &StandingHold) -> bool {
+        let earliest = if self.is_of_this_run(standing) { self.hold_numbers.found.1 } else { Epoch::FIRST };
+        standing.counted.map_or(earliest, |it| it.epoch) == self.node.ledger().trust().epoch()
+    }
+}
