@@ -70,6 +70,11 @@ pub enum Happening {
         version: Version,
         via: String,
     },
+    /// A hold has been ordered for this boat, which has yet to hear of it.
+    Hold {
+        #[serde(rename = "for")]
+        time: Span,
+    },
     Rotate,
     Revoke,
     Cut,

@@ -72,7 +72,13 @@ fn after_a_long_history_and_behind_a_gateway() {
 fn with_tracks_shores_and_weather_mixed() {
     let seeds = swarm::MIXED..swarm::MIXED + 60;
     let drawn = swarm::drawn(seeds.clone()).unwrap();
-    for (heading, what) in [("fleets", "tracks"), ("fleets", "several shores"), ("events", "weather")] {
+    for (heading, what) in [
+        ("fleets", "tracks"),
+        ("fleets", "several shores"),
+        ("events", "weather"),
+        ("events", "hold"),
+        ("stations", "wall clock"),
+    ] {
         assert!(drawn.count(heading, what) >= 10, "{what}:\n{drawn}");
     }
     play(seeds);

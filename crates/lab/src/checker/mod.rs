@@ -4,6 +4,7 @@
 mod alone;
 mod disk;
 mod fallback;
+mod holds;
 mod integrity;
 mod log;
 mod rollback;
@@ -54,13 +55,15 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
 
 fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
     let Logs { boats, signed } = Logs::new(history);
-    let mut violations = Vec::new();
+    let of_shore =
+        |(shore, (t, what)): (&str, Breach)| Violation { promise: 4, boat: shore.into(), track, t, what };
+    let mut violations = Vec::from_iter(holds::check_holdbacks(history).into_iter().map(of_shore));
     for (&boat, log) in &boats {
         let breaches = [
             integrity::check(log, &signed),
             rollback::check(log, &boats),
             fallback::check(is_shore(history, boat), log),
-            staging::check(boat, log, &signed),
+            [staging::check(boat, log, &signed), holds::check(log)].concat(),
         ];
         for (promise, breaches) in (1..).zip(breaches) {
             violations.extend(breaches.into_iter().map(|(t, what)| Violation {

@@ -195,7 +195,8 @@ impl Director<'_> {
             Action::Hold { time, .. } => {
                 let (boats, length) = (self.addressees(&chosen)?, Duration::from_micros(time.0));
                 let given = self.give(index, fleet)?;
-                return fleet.instruct(given, Order::Hold { boats, length, on_every_track: true });
+                fleet.instruct(given, Order::Hold { boats, length, on_every_track: true })?;
+                Happening::Hold { time }
             }
             Action::Logs { .. } => {
                 let given = self.give(index, fleet)?;
@@ -229,8 +230,10 @@ impl Director<'_> {
             Action::Start { .. } => Happening::Start,
             Action::Pause { .. } => Happening::Pause,
             Action::Resume { .. } => Happening::Resume,
-            // No boat is given a wall clock, so there is nothing more to do than to say so.
-            Action::Skew { by, .. } => Happening::Skew { by },
+            Action::Skew { by, .. } => {
+                chosen.iter().for_each(|&at| fleet.skew(at, by));
+                Happening::Skew { by }
+            }
         };
         self.inflict(now, &event, &chosen, fleet);
         Ok(())

@@ -69,6 +69,9 @@ pub trait Fleet {
     /// Replaces what the weather adds to the boat's scores, by a ramp that begins now.
     fn set_weather(&mut self, boat: Station, by: f64, over: Micros) -> Result<()>;
 
+    /// Makes a station's wall clock jump. Real daemons share their host's clock, which stays as it is.
+    fn skew(&mut self, _station: Station, _by: crate::units::Shift) {}
+
     /// Sets how the boat's detector takes the commands that begin from now on.
     fn misbehave(&mut self, _boat: Station, _misbehaviour: Misbehaviour) -> Result<()> {
         bail!("no host can reach another's detectors")

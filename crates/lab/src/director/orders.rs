@@ -150,8 +150,8 @@ fn tells_of(entry: &Entry, order: &Action) -> bool {
             AuditAction::Staged { percent: signed, by: Author::Operator },
             Action::Stage { version, percent, .. },
         ) if signed == percent => *version,
-        (AuditAction::Held { .. }, Action::Hold { .. })
-        | (AuditAction::AskedForLogs { .. }, Action::Logs { .. }) => return true,
+        (AuditAction::Held { .. }, Action::Hold { .. }) => return !entry.repeats_a_hold(),
+        (AuditAction::AskedForLogs { .. }, Action::Logs { .. }) => return true,
         _ => return false,
     };
     entry.version.0 == version

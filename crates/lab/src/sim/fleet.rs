@@ -289,6 +289,12 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn skew(&mut self, station: Station, by: crate::units::Shift) {
+        let now = self.now;
+        let (boat, world) = self.disturb(station);
+        boat.skew(now, by, world);
+    }
+
     fn misbehave(&mut self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
         self.boats[boat].stand_in.misbehaviour = Some(misbehaviour);
         Ok(())

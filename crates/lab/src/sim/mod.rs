@@ -26,6 +26,7 @@ mod shared_log;
 mod stand_in;
 mod suspicion;
 mod talk;
+mod wall_clock;
 mod world;
 
 use std::{cell::RefCell, io::Write, num::NonZero};

@@ -7,6 +7,7 @@ mod drawn;
 mod exceptions;
 mod fleet;
 mod history;
+mod holds;
 mod shores;
 mod story;
 mod tracks;
@@ -46,7 +47,7 @@ pub const WIDE: u64 = 1_000_000;
 pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
 /// These seeds draw several shores, and faults only at those.
 pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
-/// Each seed from this one on may draw tracks, several shores and weather, in any combination.
+/// Each seed from this one on may draw tracks, several shores, weather, holds and jumps of the clock, in any combination.
 pub const MIXED: u64 = 3_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
@@ -120,6 +121,23 @@ fn later_tactic(seed: u64) -> Option<Tactic> {
     }
 }
 
+/// Puts whatever events `draw` gives before each event up to the end of the faults, and `last` after that.
+fn before_the_calm(scenario: &str, mut draw: impl FnMut() -> Option<String>, last: &str) -> String {
+    let lines: Vec<_> = scenario.split_inclusive('\n').collect();
+    let ends_the_faults = |line: &&str| line.contains("'destroy'") || line.contains("['all', 'shore']");
+    let last_fault = lines.iter().rposition(ends_the_faults).expect("every story ends its faults");
+    let (faulty, calm) = lines.split_at(last_fault + 1);
+    let mut text = String::new();
+    for line in faulty {
+        // `same` names the boats of the event just before, so nothing may come between the two.
+        if line.contains("do = ") && !line.contains("'same'") {
+            text.extend(draw());
+        }
+        text += line;
+    }
+    text + last + &calm.concat()
+}
+
 struct Draw {
     seed: u64,
     scenario: String,
@@ -149,6 +167,14 @@ impl Draw {
         }
         if mixes_in("swarm's weather", 2) {
             scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));
+        }
+        if mixes_in("swarm's holds", 2) {
+            scenario = holds::add_holds(&scenario, dice(seed, "swarm's holds", 0));
+        }
+        if mixes_in("swarm's clocks", 2) {
+            let names = positions.lines().filter_map(|row| row.split(',').next());
+            let shores = Vec::from_iter(names.filter(|name| name.starts_with("shore")));
+            scenario = holds::add_jumps(&scenario, &shores, dice(seed, "swarm's clocks", 0));
         }
         Self { seed, scenario, positions }
     }

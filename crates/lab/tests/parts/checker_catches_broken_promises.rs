@@ -24,9 +24,10 @@ fn broken(story: &str) -> Vec<u8> {
             } else {
                 (&"", version)
             };
+        // A hold's seconds stand in the version's place.
         let (spares, stations) = (*what == "data", Vec::from_iter(what.split('+')));
         text += &format!(
-            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"stations":{stations:?},"loss":0.85,"spares_second":{spares}}}"#
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"stations":{stations:?},"loss":0.85,"spares_second":{spares},"for":"{version}s","seconds":{version}}}"#
         );
     }
     checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
@@ -200,4 +201,33 @@ fn a_detector_that_loads_only_current_is_an_excuse_only_on_a_read_only_disk() {
     assert_eq!(broken(&format!("{on_third}; {revert}")), [4]);
     assert_eq!(broken(&format!("{on_third}; 6 a read-only; {revert}")), NONE);
     assert_eq!(broken(&format!("{on_third}; 6 a read-only; 7 a writable; {revert}")), [4]);
+}
+
+#[test]
+fn moving_on_before_a_holds_end_breaks_promise_4() {
+    let held = "0 a hold 300; 5 a heard_hold 295";
+    assert_eq!(broken(&format!("{held}; 100 a running 2")), [4]);
+    assert_eq!(broken(&format!("{held}; 50 a heard_hold 0; 100 a running 2")), [4], "shore ended it");
+    assert_eq!(broken(&format!("{held}; 50 a kill; 60 a start; 100 a running 2")), [4]);
+    assert_eq!(broken("0 a hold 300; 5 a heard_hold 20; 100 a running 2"), [4], "shore listed too little");
+    assert_eq!(broken(&format!("{held}; 300 a running 2")), NONE);
+    assert_eq!(broken(&format!("{held}; 90 a hold 0; 100 a running 2")), NONE);
+    assert_eq!(broken(&format!("{held}; 6 a kill; 60 a start; 100 a running 2")), NONE, "it was not saved");
+    assert_eq!(broken("0 a hold 300; 100 a running 2"), NONE, "it has not heard");
+}
+
+#[test]
+fn so_does_a_holdback_that_shore_ends_early() {
+    let violations = |t: u32, by: &str| {
+        let story = format!(
+            r#"{START}
+            {{"t":1,"boat":"shore","event":"rollout","version":3,"stages":[100],"soak":"30s","hold_back":{{"percent":50,"for":"5m"}}}}
+            {{"t":2,"boat":"shore","event":"stage","version":3,"percent":100,"includes":["a"]}}
+            {{"t":{t},"boat":"shore","event":"audit","version":3,"action":{{"staged":{{"percent":100,"by":"{by}"}}}}}}
+            {{"t":{t},"boat":"shore","event":"stage","version":3,"percent":100,"includes":["a","b"]}}
+            {{"t":1000,"boat":"shore","event":"end"}}"#
+        );
+        checker::check(&history::read(&story).unwrap()).len()
+    };
+    assert_eq!([violations(200, "shore"), violations(302, "shore"), violations(200, "operator")], [1, 0, 0]);
 }

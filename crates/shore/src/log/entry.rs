@@ -268,6 +268,11 @@ impl Entry {
             )
     }
 
+    /// Whether shore has entered this hold by itself, to give one of the operator's again or to end it on time.
+    pub fn repeats_a_hold(&self) -> bool {
+        self.basis.counted.is_some_and(|it| it.repeats.is_some())
+    }
+
     /// Whether this is a restore, and not one of 0.2.0.
     pub(crate) fn suspends_tokens(&self) -> bool {
         self.action == AuditAction::Restored && self.basis.suspends_tokens

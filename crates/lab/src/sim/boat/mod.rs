@@ -31,6 +31,7 @@ use super::{
     packet::{Incoming, Outgoing, Packet},
     stand_in::StandIn,
     suspicion::Suspicion,
+    wall_clock::WallClock,
     world::World,
 };
 use crate::{
@@ -41,7 +42,7 @@ use crate::{
     seed::{Dice, dice, shifted_dice},
     sickness::{self, Weather},
     signer::{StationRole, key},
-    units::{Micros, SECOND},
+    units::{Micros, Shift},
 };
 
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
@@ -63,6 +64,7 @@ pub(super) struct Boat {
     now: Micros,
     frames_sent: u64,
     clock: Clock,
+    wall_clock: WallClock,
     gnss: Option<Gnss>,
     /// The [`World::placed_at`] of the boat's last fix.
     fixed_at: Option<Micros>,
@@ -108,6 +110,7 @@ impl Boat {
             now: 0,
             frames_sent: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
+            wall_clock: WallClock::default(),
             gnss: Gnss::new(scenario, station),
             fixed_at: None,
             inspector: Inspector::new(disk.clone()),
@@ -148,6 +151,12 @@ impl Boat {
             notebook.take_events(now);
             notebook.interrupt(now, false);
         });
+    }
+
+    pub fn skew(&mut self, now: Micros, by: Shift, world: &World) {
+        self.wall_clock.jump(by);
+        let (time, unix_s) = (self.time(), self.wall_clock.unix_s(now.max(self.now), world.shore_keeps_time));
+        self.daemon.iter_mut().for_each(|daemon| daemon.node.set_wall_clock(time, unix_s));
     }
 
     pub fn ledgers(&self) -> Option<&Ledgers> {
@@ -274,13 +283,14 @@ impl Boat {
 
     fn start(&mut self, world: &World) {
         self.inspector.start();
+        self.wall_clock.started = self.now;
         self.from_backhaul.clear();
         match Daemon::start(
             self.settings(world),
             self.role.credentials.clone(),
             [&self.disk, &self.second],
             self.time(),
-            if world.shore_keeps_time { self.now / SECOND } else { 0 },
+            self.wall_clock.unix_s(self.now, world.shore_keeps_time),
             world,
         ) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
