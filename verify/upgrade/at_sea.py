@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Usage: at_sea.py RELEASED_DRIFTNET NEW_DRIFTNET
 
-A fleet on the last release takes the new program by radio, under that release's launcher, and then goes back.
+A fleet on an earlier release takes the new program by radio, under that release's launcher, and then goes back.
 No detector may be stopped on the way, and models and rollbacks must cross every mix of the two programs.
 """
 
@@ -10,14 +10,15 @@ import platform
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
-from check import is_rid_of_rollbacks, release, roll_back, upgrade
 from stations import Fleet, enter_own_network, wait_until
 
 BOATS = ["auk", "brant", "cormorant"]
 # The limit only ends a run that hangs.
 UPGRADE_LIMIT_S = 1200
+REVERT_LIMIT_S = 30
 
 
 class PackagedFleet(Fleet):
@@ -26,6 +27,44 @@ class PackagedFleet(Fleet):
     def command(self, station: str) -> list[str]:
         daemon = super().command(station)
         return daemon if station == "shore" else [f"{self.programs[station]}-launcher", *daemon]
+
+
+def is_rid_of_rollbacks(fleet: Fleet, station: str) -> bool:
+    """A daemon that starts beside a rolled-back model rightly runs `stop`, as after a crash in a revert."""
+    rolled_back = [it["version"] for it in fleet.status(station)["releases"] if it["rolled_back"]]
+    versions = fleet.home / station / "data/versions"
+    return station == "shore" or not any(any(versions.glob(f"{version}-*")) for version in rolled_back)
+
+
+def upgrade(fleet: Fleet, new: Path, *stations: str) -> None:
+    """Each boat must give its detector the version that it had, without ever stopping it."""
+    for station in stations:
+        wait_until(f"{station} has finished any revert", partial(is_rid_of_rollbacks, fleet, station))
+        had, stopped = fleet.loaded(station), fleet.home / station / "stopped"
+        fleet.stop(station)
+        for file in [stopped, fleet.home / station / "loaded"]:
+            file.unlink(missing_ok=True)
+        fleet.programs[station] = new
+        fleet.start(station)
+        if station != "shore":
+            fleet.wait_loaded(int(had), station)
+        assert not stopped.exists(), f"the upgrade of {station} stopped its detector"
+
+
+def release(fleet: Fleet, version: int, *boats: str) -> None:
+    fleet.publish(version)
+    wait_until(
+        "shore stages it", lambda: fleet.attempt("shore", f"stage {version} --percent 100").returncode == 0
+    )
+    fleet.wait_loaded(version, *boats)
+
+
+def roll_back(fleet: Fleet, version: int, *boats: str) -> None:
+    """The boats must be running that version."""
+    assert all(fleet.loaded(boat) == str(version) for boat in boats)
+    fleet.run("shore", f"rollback {version}")
+    took = fleet.wait_loaded(version - 1, *boats, limit_s=REVERT_LIMIT_S)
+    print(f"{', '.join(boats)} left version {version} within {took:.1f} s", flush=True)
 
 
 def wait_for_program(fleet: Fleet, version: int, *boats: str) -> None:
@@ -45,6 +84,16 @@ def try_models(fleet: Fleet, good: int) -> None:
     wait_until("the reverts are over", lambda: all(is_rid_of_rollbacks(fleet, boat) for boat in BOATS))
 
 
+def upgrade_shore_under_a_hold(fleet: Fleet, new: Path) -> None:
+    """The old shore's hold must stand, and the old boats must obey the new shore's holds."""
+    fleet.run("shore", "hold 6h auk --wait --timeout 3m")
+    upgrade(fleet, new, "shore")
+    fleet.run("shore", "hold 6h cormorant --wait --timeout 3m")
+    wait_until("auk confirms its hold", lambda: fleet.status("shore")["fleet"]["boats"][0]["hold"]["confirmed"])
+    assert all(fleet.status(boat)["held_for_s"] > 5 * 3600 for boat in ["auk", "cormorant"])
+    fleet.run("shore", "hold 0s --all --wait --timeout 3m")
+
+
 def check(home: Path, released: Path, new: Path) -> None:
     fleet = PackagedFleet(home, released, ["shore", *BOATS], rate="50Mbps")
     key = json.loads(fleet.run(".", "new-track driftnet --fleet fleet --json"))["key"]
@@ -53,7 +102,7 @@ def check(home: Path, released: Path, new: Path) -> None:
     fleet.run("shore", "import ../fleet/driftnet.track")
     try_models(fleet, 2)
 
-    upgrade(fleet, new, "shore")
+    upgrade_shore_under_a_hold(fleet, new)
     (home / "next").mkdir()
     subprocess.run(["strip", "-o", home / f"next/driftnet-{platform.machine()}", new], check=True)
     fleet.run("shore", "publish ../next --track driftnet --key ../program.key --yes")

@@ -29,7 +29,7 @@ def release_and_fill_the_audit_log(fleet: Fleet) -> None:
     for _ in range(PAUSES):
         fleet.run("shore", "rollout 2 pause")
         fleet.run("shore", "rollout 2 resume")
-    fleet.run("shore", "rollout 2 --stages 33,100 --soak 5s --wait --timeout 4m")
+    fleet.run("shore", "rollout 2 --stages 33,100 --soak 5s --gate=false --wait --timeout 4m")
     fleet.wait_loaded(2, *BOATS)
     wait_until("a volume is copied", lambda: list(fleet.home.glob("shore/second/audit/*.jsonl")))
     wait_until("someone is told", (fleet.home / "shore/notified").exists)
@@ -69,6 +69,11 @@ def pause_a_trial(fleet: Fleet) -> None:
     fleet.run("cormorant", "hold 12h")
 
 
+def hold_from_shore(fleet: Fleet) -> None:
+    fleet.run("shore", "hold 30d auk --wait")
+    fleet.run("shore", "token create pipeline --role release")
+
+
 def carry_things_away(fleet: Fleet) -> None:
     fleet.run("shore", "export ../export.bundle")
     fleet.publish(5, more="--out ../release-5.bundle")
@@ -86,14 +91,15 @@ def main(program: Path, home: Path) -> None:
     fleet.configure("shore", NOTIFY)
     (home / "shore/reachable").touch()
     fleet.start("shore", *BOATS, "dunlin")
-    for step in [release_and_fill_the_audit_log, recall, change_keys, pause_a_trial, carry_things_away]:
+    steps = [release_and_fill_the_audit_log, recall, change_keys, pause_a_trial, hold_from_shore]
+    for step in [*steps, carry_things_away]:
         print(step.__name__, flush=True)
         step(fleet)
     fleet.stop("shore", *BOATS)
     fleet.run(".", "enrol --fleet fleet --out . eider")
 
     version = fleet.run(".", "--version").split()[1]
-    shutil.copytree(HERE / "fixtures" / f"{version}-configs", home / "configs")
+    shutil.copytree(HERE / "fixtures/0.1.0-configs", home / "configs")
     shutil.move(home / "tutorial.toml", home / "configs")
     shutil.copy(home / "eider/driftnet.toml", home / "configs/starter.toml")
     for config in sorted(home.glob("configs/*.toml")):

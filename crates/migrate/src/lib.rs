@@ -3,3 +3,4 @@
 pub mod log;
 pub mod places;
 pub mod v1;
+pub mod v3;

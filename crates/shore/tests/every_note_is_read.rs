@@ -90,3 +90,14 @@ fn bytes_in_no_format_are_shown_in_hexadecimal() {
     let entry = Entry::from_note(&Bytes::from_static(b"\xff\x00\xfe"));
     assert!(matches!(entry.action, AuditAction::Unreadable { note, .. } if note == "ff00fe"));
 }
+
+#[test]
+fn a_note_that_was_disguised_for_an_earlier_shore_has_its_true_kind_and_number() {
+    let entry = read(json!({
+        "format": 3, "serial": 11, "unix_s": 5, "track": "default", "version": 1,
+        "action": { "declared": { "what": "tokens confirmed", "by": "shore" } }, "who": null, "scores": [],
+        "basis": { "sharing": { "placed": { "id": u64::MAX, "place": 11, "is_outdated": false } } },
+        "true_action": { "tokens_confirmed": { "hashes": [] } }, "shown_serial": 2,
+    }));
+    assert_eq!((entry.serial, entry.action), (2, AuditAction::TokensConfirmed { hashes: Vec::new() }));
+}

@@ -66,6 +66,7 @@ impl Station {
             stop_owed_for: Default::default(),
             factory: FLEET.factory.release.clone(),
             tracks: Vec::new(),
+            countdowns: None,
             has_run: true,
             is_inherited: false,
             short_starts: 0,

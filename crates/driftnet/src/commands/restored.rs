@@ -12,10 +12,9 @@ use crate::{
     status::StationStatus,
 };
 
-/// Why the view may be old. A shore on 0.2.0 gives no such mark, but says that it was restored or has no majority.
+/// Why the view may be old. A restored shore that has its proof may still owe a rollback.
 pub fn doubt_of(fleet: &FleetView) -> Option<Unproven> {
-    let cut_off = || Some(Unproven::CutOff { why: fleet.shores.first()?.log_error.clone()? });
-    fleet.may_be_old.clone().or_else(cut_off).or(fleet.restored.then_some(Unproven::Restored))
+    fleet.may_be_old.clone().or(fleet.restored.then_some(Unproven::Restored))
 }
 
 /// Since when this command has found shore waiting for boats or other shores.

@@ -17,7 +17,7 @@ use super::{
     list,
     quantities::{Share, duration, optional_duration, percents, whole_seconds},
     reverts::Reverts,
-    rules::{Rules, taken_in, warn_of_weak_evidence, whole_rules},
+    rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::warn_unless_shared,
     timers,
     wait::wait,
@@ -162,8 +162,8 @@ impl Rollout {
     }
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, Result<()>, String)> {
-        let mut plan = self.plan.parse()?;
-        plan.watch = whole_rules(plan.named.as_deref(), version, shore)?;
+        let plan = self.plan.parse()?;
+        shore.check_release()?;
         let no_route = match self.station.is_remote() {
             true => shore.about()?.no_route,
             false => self.station.config()?.notify.check().err().map(|error| error.to_string()),

@@ -13,7 +13,7 @@ use driftnet_release::{
     BoatId, Score, Selection, TrackName, Version,
     verdict::{Better, Metric, cohort_size},
 };
-use driftnet_shore::{Course, FleetView, Named, Patience, Pick, Picks, Plan, Refusal, TrialView, Watch};
+use driftnet_shore::{Course, FleetView, Named, Pick, Picks, Plan, Refusal, TrialView, Watch};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::ToSchema;
 
@@ -22,10 +22,7 @@ use super::{
     list,
     quantities::{duration, name, optional_duration, whole_seconds},
 };
-use crate::{
-    control::{Client, Silent, Unanswered},
-    warn,
-};
+use crate::warn;
 
 /// With fewer canaries than this, the verdict has little margin for faulty or captured ones.
 const FEWEST_CANARIES: usize = 9;
@@ -144,24 +141,6 @@ impl Rules {
         }
         Ok(picks)
     }
-}
-
-/// A shore on 0.2.0 takes an order's rules whole, so the order must also carry those that it does not name.
-pub fn whole_rules(named: Option<&Named>, version: Version, shore: &Client) -> Result<Watch> {
-    // To the caller this question is a part of the order, so silence has the same exit code for both.
-    let before =
-        in_force(version, shore).map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })?;
-    Ok(named.unwrap_or(&Named::default()).applied_to(before.unwrap_or_default(), Picks::default()).watch)
-}
-
-fn in_force(version: Version, shore: &Client) -> Result<Option<Watch>> {
-    let ledgers = shore.on_track(TrackName::DEFAULT).ledgers()?;
-    // Shore itself refuses an order on a track that it does not know.
-    let Ok(ledger) = ledgers.of(shore.track()) else { return Ok(None) };
-    let fleet = shore.with_patience(Patience::None).status()?.fleet;
-    let rollout = fleet.and_then(|fleet| fleet.rollout).filter(|it| it.version == version);
-    let newest = ledger.staged().find(|(release, _)| release.version == version);
-    Ok(rollout.map(|it| it.plan.watch).or(newest.map(|(_, stage)| Watch::of(&stage.plan))))
 }
 
 /// Whether boats have reported, and none of them with a score.

@@ -16,7 +16,7 @@ use super::{
     label::SelectionArgs,
     quantities::{Share, percents},
     reverts::Reverts,
-    rules::{Rules, taken_in, warn_of_weak_evidence, whole_rules},
+    rules::{Rules, taken_in, warn_of_weak_evidence},
     terminal::warn,
 };
 use crate::{
@@ -68,8 +68,8 @@ impl StagingArgs {
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
         let shore = self.station.client()?;
-        let mut staging = self.staging.parse(Version(self.version))?;
-        staging.watch = whole_rules(staging.named.as_deref(), staging.version, &shore)?;
+        let staging = self.staging.parse(Version(self.version))?;
+        shore.check_release()?;
         let (fleet, synced) = shore.put_in_force(Order::Stage(staging.clone()))?;
         let Staging { version, percent, watch, .. } = staging;
         let watch = fleet.trial_of(version).map_or(&watch, |trial| &trial.watch);

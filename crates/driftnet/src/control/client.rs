@@ -263,6 +263,13 @@ impl Client {
         if call.request.is_order() { reply.context(Unanswered) } else { reply.context(Silent) }
     }
 
+    /// Fails if shore is too old for this command. Such a shore would take an order, and reset every rule that it omits.
+    pub fn check_release(&self) -> Result<()> {
+        // To the caller this question is a part of the order, so silence has the same exit code for both.
+        let status = self.on_track(TrackName::DEFAULT).with_patience(Patience::None).status();
+        status.map(drop).map_err(|it| if it.is::<Silent>() { it.context(Unanswered) } else { it })
+    }
+
     fn ask(&self, request: Request) -> Result<Reply> {
         self.ask_with(request, &mut io::empty(), &mut io::sink())
     }

@@ -5,6 +5,9 @@
 //! - A field that is not known is ignored, so a new one can go anywhere. Give it `#[serde(default)]`.
 //! - A request that is not known is refused, and the error names both versions.
 //! - Never rename or remove a field or a variant.
+//!
+//! A boat answers a command of any release, since its package can be years old. Shore and a command work together only
+//! if neither is older than the release before the other.
 
 use std::io::{self, BufWriter, Read, Write};
 
@@ -12,12 +15,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::Reply;
+use super::{Call, Reply};
 use crate::api::bodies::LARGEST_WRITE;
 
 /// The largest call is an order that names every boat.
 pub const LARGEST_CALL: u32 = 4 << 20;
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The releases that are too old to work with this one at shore.
+const RETIRED: [&str; 2] = ["0.1.", "0.2."];
 /// Far deeper than any message. The limit keeps junk from overflowing the stack.
 const DEEPEST: usize = 64;
 
@@ -25,6 +30,18 @@ const DEEPEST: usize = 64;
 struct Message<T> {
     driftnet: String,
     body: T,
+}
+
+impl<T> Message<T> {
+    /// Says what to install, if `sender` is too old.
+    fn check_release(&self, sender: &str, remedy: &str) -> Result<()> {
+        let theirs = &self.driftnet;
+        ensure!(
+            !RETIRED.iter().any(|it| theirs.starts_with(it)),
+            "{sender} runs driftnet {theirs}, which is too old to work with {VERSION}; install {VERSION} {remedy}"
+        );
+        Ok(())
+    }
 }
 
 pub fn encode(body: &impl Serialize) -> Vec<u8> {
@@ -41,13 +58,24 @@ pub fn send(out: &mut dyn Write, body: &impl Serialize) -> io::Result<()> {
 
 /// Reads one message of at most `most` bytes, and nothing beyond it.
 pub fn receive<T: DeserializeOwned>(input: &mut dyn Read, most: u32) -> Result<T> {
+    receive_message(input, most).map(|message| message.body)
+}
+
+/// Reads a call that has come to shore.
+pub fn receive_at_shore(input: &mut dyn Read, most: u32) -> Result<Call> {
+    let message = receive_message(input, most)?;
+    message.check_release("this command", "where you give commands")?;
+    Ok(message.body)
+}
+
+fn receive_message<T: DeserializeOwned>(input: &mut dyn Read, most: u32) -> Result<Message<T>> {
     let (mut len, mut bytes) = ([0; 4], Vec::new());
     input.read_exact(&mut len).context("the connection was closed")?;
     let len = u32::from_le_bytes(len);
     input.take(len.min(most).into()).read_to_end(&mut bytes)?;
     ensure!(len <= most, "the message is larger than {most} bytes");
     ensure!(bytes.len() == len as usize, "the message was cut short");
-    decode(&bytes).map(|message| message.body).map_err(|error| match decode::<serde::de::IgnoredAny>(&bytes) {
+    decode(&bytes).map_err(|error| match decode::<serde::de::IgnoredAny>(&bytes) {
         Ok(Message { driftnet, .. }) => anyhow!(
             "driftnet {VERSION} cannot read a message from driftnet {driftnet} ({error}); use the same version for the \
              command as for the station"
@@ -66,7 +94,13 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Message<T>, rmp_serde::de
 pub fn receive_reply(input: &mut dyn Read, download: &mut dyn Write) -> Result<Reply> {
     loop {
         // A reply has no limit, or a thief could sign enough records to put them beyond `export`.
-        match receive(input, u32::MAX)? {
+        let message = receive_message(input, u32::MAX)?;
+        if matches!(message.body, Reply::Status { fleet: Some(_), .. })
+            && let Err(too_old) = message.check_release("shore", "there, and restart it")
+        {
+            return Ok(Reply::Refused(too_old.to_string()));
+        }
+        match message.body {
             Reply::Piece(piece) => {
                 if let Err(error) = download.write_all(&piece) {
                     return Ok(Reply::Refused(format!("cannot save the download: {error}")));

@@ -1,10 +1,4 @@
-use std::{
-    fs,
-    io::{self, Read, Write},
-    os::unix::net::{UnixListener, UnixStream},
-    sync::{Arc, mpsc},
-    thread,
-};
+use std::{fs, sync::Arc, thread};
 
 use driftnet_release::Direct;
 use driftnet_store::{Job, Noted, RealDisk, Store};
@@ -320,48 +314,6 @@ fn the_advice_to_stage_again_names_the_labels_and_the_exclusions() {
     harbour.at_shore(stage);
     harbour.ok("rotate --fleet fleet --records records release");
     harbour.refused(&format!("import fleet/amendments {SHORE}"), &[&format!("`driftnet {stage}`")]);
-}
-
-/// Relays calls from the folder `old` to shore, with the field `named` renamed, so that shore ignores it as 0.2.0 does.
-/// Sends a message for each such field.
-fn hide_what_orders_name(harbour: &Harbour) -> mpsc::Receiver<()> {
-    let [socket, real] = ["old", "shore"].map(|it| harbour.path(it).join("data/control.sock"));
-    fs::create_dir_all(harbour.path("old/data")).unwrap();
-    fs::copy(harbour.path("shore/driftnet.toml"), harbour.path("old/driftnet.toml")).unwrap();
-    let (listener, (tell, hidden)) = (UnixListener::bind(socket).unwrap(), mpsc::channel());
-    thread::spawn(move || {
-        for mut command in listener.incoming().flatten() {
-            let (mut shore, tell) = (UnixStream::connect(&real).unwrap(), tell.clone());
-            thread::spawn(move || {
-                let mut len = [0; 4];
-                command.read_exact(&mut len)?;
-                let mut call = vec![0; u32::from_le_bytes(len) as usize];
-                command.read_exact(&mut call)?;
-                if let Some(at) = call.windows(6).position(|it| it == b"\xa5named") {
-                    call[at + 1] = b'_';
-                    tell.send(()).unwrap();
-                }
-                shore.write_all(&[&len[..], &call].concat())?;
-                io::copy(&mut shore, &mut command)
-            });
-        }
-    });
-    hidden
-}
-
-#[test]
-fn a_shore_that_reads_only_whole_plans_keeps_the_rules_too() {
-    let harbour = Harbour::running(&["auk", "brant"]);
-    harbour.publish(2);
-    harbour.at_shore("stage 2 --percent 25 --drop 0.15 --soak 1h --metric fps:higher:2 --step-back");
-    let (fleet, hidden) = (|| harbour.status("shore")["fleet"].take(), hide_what_orders_name(&harbour));
-    let mut rules = fleet()["trial"]["watch"].take();
-    harbour.ok("stage 2 --percent 50 --config old/driftnet.toml");
-    assert_eq!(fleet()["trial"]["watch"], rules);
-    harbour.ok("rollout 2 --soak 77s --config old/driftnet.toml");
-    rules["soak_s"] = 77.into();
-    assert_eq!(fleet()["rollout"]["plan"]["watch"], rules);
-    assert_eq!(hidden.try_iter().count(), 2);
 }
 
 #[test]

@@ -181,3 +181,17 @@ fn either_of_two_shores_takes_both_orders_and_both_have_the_answers() {
         coast.harbour.wait_until("both have the log", || at(other, "logs auk --saved").ends_with(lines));
     }
 }
+
+#[test]
+fn a_shore_that_restarts_a_day_fast_ends_no_hold() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.at_shore("hold 6h auk --wait --timeout 2m");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start_with_clock_ahead("shore", 86_400);
+    // The request comes in a list with the new clock.
+    harbour.at_shore("logs auk --timeout 2m");
+    assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(5 * 3600));
+    harbour.wait_until("shore shows it", || {
+        harbour.status("shore")["fleet"]["boats"][0]["hold"]["left_s"].as_u64() > Some(5 * 3600)
+    });
+}

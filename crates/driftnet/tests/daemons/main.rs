@@ -5,6 +5,7 @@ mod browser;
 mod faulty_disk;
 mod harbour;
 mod signers;
+mod wall_clock;
 
 mod a_backup_is_whole;
 mod a_boat_answers_for_its_detectors;

@@ -1,8 +1,8 @@
-//! All that release 0.1.0 stored after real use, opened by today's program. verify/upgrade/README.md lists what is there.
+//! All that releases 0.1.0 and 0.3.0 stored after real use, opened by today's program. verify/upgrade/README.md lists what is there.
 //!
-//! The archive also has what that release itself said of each station, and these tests compare today's answers with it.
+//! Each archive also has what that release itself said of each station, and these tests compare today's answers with it.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, sync::Arc};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, sync::Arc, time::UNIX_EPOCH};
 
 use driftnet::Config;
 use driftnet_release::{Direct, Score, Version};
@@ -18,16 +18,44 @@ use crate::{
     harbour::Harbour,
 };
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../verify/upgrade/fixtures/0.1.0.tar.gz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../verify/upgrade/fixtures");
 const BOATS: [&str; 4] = ["auk", "brant", "cormorant", "eider"];
 const DETECTOR: &str = "[detector]\nactivate = 'cat $DRIFTNET_MODEL/name > loaded'\nstop = 'echo none > loaded'\n\
                         health = 'cat data/current/score'\nhealth_every = '1s'";
 
-/// Only the addresses in the configs are changed, so that tests can run side by side.
 fn old_fleet() -> Harbour {
+    fleet_of("0.1.0")
+}
+
+/// Makes each of these functions a test of the fleet of either release.
+macro_rules! of_each_release {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            fn of_0_1_0() {
+                super::$test(super::fleet_of("0.1.0"));
+            }
+
+            #[test]
+            fn of_0_3_0() {
+                super::$test(super::fleet_of("0.3.0"));
+            }
+        }
+    )*};
+}
+
+of_each_release!(
+    each_station_has_all_that_it_had,
+    the_second_places_are_enough_without_the_data_folders,
+    the_backup_is_restored_whole,
+    the_bundles_bring_a_boat_that_never_ran_up_to_date,
+);
+
+/// Only the addresses in the configs are changed, so that tests can run side by side.
+fn fleet_of(release: &str) -> Harbour {
     let harbour = Harbour::empty(&BOATS);
     let unpack = Command::new("tar")
-        .args(["--no-same-owner", "-xpzf", ARCHIVE])
+        .args(["--no-same-owner", "-xpzf", &format!("{FIXTURES}/{release}.tar.gz")])
         .current_dir(harbour.path(""))
         .status();
     assert!(unpack.unwrap().success());
@@ -72,8 +100,8 @@ fn assert_shore_remembers_its_orders(harbour: &Harbour) {
     let (old, new) = (&old_status(harbour, "shore")["fleet"], &harbour.status("shore")["fleet"]);
     let audit = audit_of(new);
     for mut entry in audit_of(old) {
-        // The verdicts of that release's judge are kept as a kind of their own.
-        if entry[4] == "judged" {
+        // The verdicts of the first release's judge are kept as a kind of their own. That release had no tracks.
+        if entry[4] == "judged" && old["track"].is_null() {
             entry[4] = "past_verdict".into();
         }
         assert!(audit.contains(&entry), "{entry} is lost");
@@ -108,9 +136,7 @@ fn snapshot(folder: PathBuf) -> BTreeMap<PathBuf, Vec<u8>> {
     fs::read_dir(folder).unwrap().flat_map(|entry| of_entry(entry.unwrap().path())).collect()
 }
 
-#[test]
-fn each_station_has_all_that_it_had() {
-    let mut harbour = old_fleet();
+fn each_station_has_all_that_it_had(mut harbour: Harbour) {
     for station in ["shore", "auk", "brant", "cormorant"] {
         for _start in 0..2 {
             harbour.start(station);
@@ -194,6 +220,27 @@ fn the_hold_lasts_if_the_computer_has_not_been_restarted() {
 }
 
 #[test]
+fn shores_hold_and_token_of_0_3_0_stand_and_no_later_clock_ends_that_hold() {
+    let mut harbour = fleet_of("0.3.0");
+    let then = old_status(&harbour, "shore")["fleet"]["unix_s"].as_i64().unwrap();
+    let lead_s = then - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    harbour.start_with_clock_ahead("shore", lead_s + 86_400);
+    assert!(harbour.at_shore("token list").contains("pipeline"));
+    harbour.start("auk");
+    let auk = |harbour: &Harbour| harbour.status("shore")["fleet"]["boats"][0].take();
+    harbour.wait_until("auk confirms the hold as a length of time", || {
+        let auk = auk(&harbour);
+        auk["hold"]["confirmed"] == true && auk["hold_order"]["repeats"].is_u64()
+    });
+    harbour.stop("shore", Signal::TERM);
+    harbour.start_with_clock_ahead("shore", lead_s + 100 * 86_400);
+    // The request comes in a list with the new clock.
+    harbour.at_shore("logs auk --timeout 2m");
+    let left_s = harbour.status("auk")["held_for_s"].as_u64().unwrap();
+    assert!((29 * 86_400 - 600..=29 * 86_400).contains(&left_s), "{left_s}");
+}
+
+#[test]
 fn the_canary_keeps_its_baseline_and_its_soak() {
     let harbour = old_fleet();
     let disk = Arc::new(RealDisk::only_to_read(harbour.path("brant/data")));
@@ -204,9 +251,7 @@ fn the_canary_keeps_its_baseline_and_its_soak() {
     assert!(checkpoint.soaked_s >= 5);
 }
 
-#[test]
-fn the_second_places_are_enough_without_the_data_folders() {
-    let mut harbour = old_fleet();
+fn the_second_places_are_enough_without_the_data_folders(mut harbour: Harbour) {
     let archive = || snapshot(harbour.path("shore/data/audit"));
     let (archived, audit) = (archive(), harbour.path("shore/data/audit"));
     for station in ["shore", "brant"] {
@@ -224,9 +269,7 @@ fn the_second_places_are_enough_without_the_data_folders() {
     assert_eq!(harbour.count("brant", "heard_rollback", 3), 1);
 }
 
-#[test]
-fn the_backup_is_restored_whole() {
-    let mut harbour = old_fleet();
+fn the_backup_is_restored_whole(mut harbour: Harbour) {
     let archived = snapshot(harbour.path("shore/data/audit"));
     fs::remove_dir_all(harbour.path("shore")).unwrap();
     harbour.ok("restore backup --out shore");
@@ -236,9 +279,7 @@ fn the_backup_is_restored_whole() {
     assert_eq!(snapshot(harbour.path("shore/data/audit")), archived);
 }
 
-#[test]
-fn the_bundles_bring_a_boat_that_never_ran_up_to_date() {
-    let mut harbour = old_fleet();
+fn the_bundles_bring_a_boat_that_never_ran_up_to_date(mut harbour: Harbour) {
     harbour.start("eider");
     for bundle in ["fleet/amendments", "export.bundle", "release-5.bundle", "rollback-4.bundle"] {
         harbour.ok(&format!("import {bundle} --config eider/driftnet.toml"));

@@ -141,3 +141,19 @@ fn nor_does_the_clock_of_a_shore_that_missed_the_hold_and_starts_first() {
     coast.wait(15);
     assert!(coast.view(EAST).boats[0].hold.is_some_and(|it| it.left_s > 3500), "the hold has ended");
 }
+
+#[test]
+fn no_shore_shares_a_log_with_one_that_is_too_old() {
+    let mut coast = ThreeShores::new();
+    coast.outdated = Some(EAST);
+    coast.start(EAST, Reach::All);
+    coast.wait(20);
+    for shore in [FIRST, WEST] {
+        let why = coast.view(shore).may_be_old.expect("it reads the log").to_string();
+        assert!(why.contains("shore-east runs") && why.contains("install 0.3.0 or later"), "{why}");
+        assert!(!coast.view(shore).shores[0].leads);
+    }
+    coast.outdated = None;
+    coast.start(EAST, Reach::All);
+    coast.order(WEST, hold(60));
+}

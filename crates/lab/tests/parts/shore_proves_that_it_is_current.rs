@@ -372,26 +372,6 @@ fn a_restore_from_before_the_fleet_grew_ends_no_later_doubt() {
     assert!(matches!(coast.view(EAST).may_be_old, Some(Unproven::Unmerged { .. })));
 }
 
-/// A follower on 0.2.0 writes to the log only if it has news.
-#[test]
-fn a_shore_that_never_wrote_is_restored_with_no_trace_in_a_log_that_is_whole() {
-    for began_as_three in [true, false] {
-        let mut coast = ThreeShores::new();
-        stop_all(&mut coast);
-        coast.log = SharedLog::default();
-        coast.shores.iter_mut().filter(|_| began_as_three).for_each(ShoreAlone::lose_disk);
-        [FIRST, WEST].into_iter().for_each(|shore| coast.start(shore, Reach::All));
-        coast.wait(20);
-        coast.order(FIRST, hold(600));
-        let backup = coast.shores[FIRST].notes();
-        coast.shores[EAST].add_notes(backup);
-        mark_restored(&mut coast.shores[EAST]);
-        coast.start(EAST, Reach::All);
-        coast.wait(20);
-        assert!(ALL.iter().all(|&shore| !tells_of_a_restore(&coast, shore)), "the restore stands");
-    }
-}
-
 #[test]
 fn an_entry_that_was_only_merged_into_a_log_does_not_show_that_it_is_whole() {
     let mut coast = ThreeShores::new();

@@ -62,6 +62,7 @@ pub(crate) struct Backhaul {
 #[derive(Default)]
 struct Peer {
     standing: Option<Standing>,
+    hellos: u8,
     records: Records,
     summaries: Summaries,
     /// The last digest that the peer has sent, and the last that it has been sent.
@@ -110,6 +111,12 @@ impl Backhaul {
         self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.standing.as_ref()?)))
     }
 
+    /// The name of a connected shore that runs a release before 0.3.0. Any later one sends a digest with its first hello.
+    pub fn outdated_shore(&self) -> Option<&str> {
+        let mut outdated = self.peers.values().filter(|peer| peer.hellos > 2 && peer.digest.is_none());
+        outdated.find_map(|peer| Some(peer.standing.as_ref()?.name.as_str()))
+    }
+
     pub fn is_hello_due(&self, now: Time) -> bool {
         now >= self.hello.1
     }
@@ -137,7 +144,10 @@ impl Backhaul {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::WantFrom(..));
         match body {
-            Body::Hello(standing) => peer.standing = standing.filter(|_| from.is_shore()),
+            Body::Hello(standing) => {
+                peer.standing = standing.filter(|_| from.is_shore());
+                peer.hellos = peer.hellos.saturating_add(1);
+            }
             Body::Inventory(tags) => peer.records.handle_inventory(node, &mut self.out, from, tags),
             Body::InStep => peer.records.handle_in_step(node),
             Body::Record { bytes, .. } => {
@@ -148,7 +158,6 @@ impl Backhaul {
             Body::Summary(signed) => peer.summaries.handle(signed),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
-                peer.proof.iter_mut().for_each(|it| it.handle_list(node.ledgers().trust(), &bytes));
                 node.flood_list(&bytes);
                 peer.missing_list = bytes;
             }

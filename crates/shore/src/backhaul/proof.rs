@@ -1,9 +1,8 @@
 //! Whether the shore at the other end of a gateway's connection is still the fleet's. Its certificate outlasts a revocation.
 //!
-//! A shore shows that by signing a challenge with a key that is not revoked, or by sending a list that the rollout key in
-//! force has signed. Until then it is sent no report, and no list that it could send back.
+//! A shore shows that by signing a challenge with a key that is not revoked. Until then it is sent no report and no list.
 
-use driftnet_release::{BoatId, Epoch, Generation, MissingList, Testimony, Trust};
+use driftnet_release::{BoatId, Epoch, Generation, Testimony, Trust};
 
 pub(super) struct Proof {
     pub challenge: u64,
@@ -24,12 +23,6 @@ impl Proof {
     pub fn handle_testimony(&mut self, trust: &Trust, peer: BoatId, signed: &[u8]) {
         let signer = Testimony::verify(signed, self.challenge, trust).map(|(signer, _)| signer.key_holder());
         if signer.is_ok_and(|signer| signer == peer.key_holder()) {
-            self.given_under = Some(keys(trust));
-        }
-    }
-
-    pub fn handle_list(&mut self, trust: &Trust, signed: &[u8]) {
-        if !self.stands(trust) && MissingList::verify(signed, trust).is_ok() {
             self.given_under = Some(keys(trust));
         }
     }

@@ -62,7 +62,7 @@ pub struct Members {
     pub silent: Vec<String>,
 }
 
-/// A stored value. A later format must be a further variant. A [seal](super::seal) may follow it, which 0.2.0 ignores.
+/// A stored value. A later format must be a further variant. A [seal](super::seal) may follow it.
 #[derive(Serialize, Deserialize)]
 enum Batch {
     First {
@@ -96,8 +96,6 @@ pub(crate) struct Page {
     pub first_writer: Option<BoatId>,
     /// The writers that knew of nothing more.
     pub mergers: BTreeSet<BoatId>,
-    /// The notes that were drafted for this very log. A batch that hands on older ones is either complete or full.
-    pub decided: Vec<Bytes>,
     /// For each batch, its seal.
     seals: Vec<Option<MemberIds>>,
     writers: BTreeSet<BoatId>,
@@ -114,7 +112,6 @@ impl Page {
             filling: 0,
             first_writer: None,
             mergers: BTreeSet::new(),
-            decided: Vec::new(),
             seals: Vec::new(),
             writers: BTreeSet::new(),
             later_writers: BTreeSet::new(),
@@ -131,9 +128,6 @@ impl Page {
             page.mergers.extend(is_complete.then_some(writer));
             page.seals.push(postcard::from_bytes(seal).ok());
             page.writers.insert(writer);
-            if !is_complete && batch.len() < BATCH {
-                page.decided.extend(items.iter().flat_map(|item| item.note.clone()));
-            }
             page.items.extend(items);
             page.is_complete |= is_complete;
             page.later_writers.extend(page.is_complete.then_some(writer));

@@ -10,7 +10,7 @@ use super::{HoldBack, Picks, Plan, Staging, Watch};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Named {
-    /// All the rules at once, as 0.2.0 gives them. The next four fields apply on top.
+    /// All the rules at once. The next four fields apply on top.
     pub watch: Option<Watch>,
     pub soak_s: Option<u32>,
     pub drop: Option<Score>,

@@ -34,7 +34,7 @@ pub struct Plan {
     pub picks: Picks,
     #[serde(default)]
     pub hold_back: Option<HoldBack>,
-    /// In an order: what it changes, and only a shore on 0.2.0 goes by the fields above. `None` names them all.
+    /// In an order: what it changes, in place of the fields above. `None` names them all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<Box<Named>>,
 }

@@ -160,7 +160,9 @@ impl Server {
     fn serve(&self, mut stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(timers::REQUEST_TIMEOUT))?;
         stream.set_write_timeout(Some(timers::TRANSFER_TIMEOUT))?;
-        let call: control::Call = wire::receive(&mut stream, wire::LARGEST_CALL)?;
+        // Only shore has a certificate authority.
+        let receive = if self.about.pin.is_some() { wire::receive_at_shore } else { wire::receive };
+        let call: control::Call = receive(&mut stream, wire::LARGEST_CALL)?;
         let (caller, track) = (self.access.permit(&call.who, call.request.role())?, call.track);
         let ask = |request| self.ask_about(track, stream, request);
         match call.request {

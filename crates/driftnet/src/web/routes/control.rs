@@ -21,7 +21,7 @@ use crate::{
 )]
 pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpError> {
     let mut input = upload(body);
-    let read_call = move || wire::receive(&mut input, LARGEST_JSON as u32).map(|call| (call, input));
+    let read_call = move || wire::receive_at_shore(&mut input, LARGEST_JSON as u32).map(|call| (call, input));
     // The token says who is calling, whatever the call claims.
     let (Call { track, request, patience, who: _ }, input) =
         task::spawn_blocking(|| panics::contain(read_call))

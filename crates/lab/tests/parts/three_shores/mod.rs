@@ -32,6 +32,8 @@ pub struct ThreeShores {
     pub log: SharedLog,
     /// Whether the first shore is still the one that the fleet began with.
     pub has_founder: bool,
+    /// This shore sends no digests, like one from before 0.3.0.
+    pub outdated: Option<usize>,
     reach: [Reach; 3],
     links: BTreeSet<(usize, usize)>,
     /// For each shore, those that it has not reached since its start.
@@ -65,6 +67,7 @@ impl ThreeShores {
             shores,
             log: SharedLog::default(),
             has_founder: true,
+            outdated: None,
             reach: [Reach::Off; 3],
             links: BTreeSet::new(),
             unanswered: Default::default(),
@@ -164,6 +167,8 @@ impl ThreeShores {
 
     fn carry_one(&mut self, from: usize, output: Output) {
         match output {
+            Output::Send(_, message)
+                if self.outdated == Some(from) && format!("{message:?}").contains("Digest(") => {}
             Output::Send(to, message) => {
                 if let Some(to) = ALL.into_iter().find(|&it| id(it) == to && self.links.contains(&(from, it)))
                 {

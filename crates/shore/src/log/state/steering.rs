@@ -29,10 +29,10 @@ pub(crate) struct Steering {
     settings: Settings,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub keeps_pauses: bool,
-    /// A shore on 0.2.0 has begun the paused rollout again, and takes the pause to be over.
+    keeps_pauses: bool,
+    /// In a log that was shared with 0.2.0: that release began the paused rollout again, and took the pause to be over.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_pause_disputed: bool,
+    pub(super) is_pause_disputed: bool,
     /// The position of the entry that began the last rollout, which may have ended since.
     began: Position,
     switch: Switch,

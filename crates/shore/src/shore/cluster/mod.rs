@@ -127,7 +127,13 @@ impl Shore {
         self.drop_own_draft_after_failure();
         self.backhaul.poll_output().or_else(|| {
             let cluster = self.cluster.as_mut()?;
-            cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
+            let request = cluster.log.poll_request(self.now, cluster.wants_lead)?;
+            // Nothing can keep that shore out of etcd, and it would misread what this one writes there.
+            let Some(name) = self.backhaul.outdated_shore() else { return Some(Output::Log(request)) };
+            cluster.log.handle_failure(format!(
+                "{name} runs a release of Driftnet that is too old to share a log with; install 0.3.0 or later there, or stop it"
+            ));
+            None
         })
     }
 

@@ -34,7 +34,6 @@ impl Shore {
                 if page.items.iter().any(|item| item.note.is_some()) {
                     self.note_lack_of_a_past();
                 }
-                self.recognise_own_past(&page);
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 self.cluster().note_origin_of(&page);

@@ -30,11 +30,9 @@ pub(super) struct Vouching {
     was_refilled: bool,
     /// Only the first shore founds a log, so any other that fills one has shared another, whatever its entries say.
     was_filled_by_another: bool,
-    /// Whether this shore started with an entry that was drafted for this very log.
-    has_own_past: bool,
     /// Whether the seal was broken at the last review.
     was_broken: bool,
-    /// The shores that have given the log all that they have, or have had time to. One on 0.2.0 writes only if it has news.
+    /// The shores that have given the log all that they have, or have had time to. One that has joined writes only if it has news.
     merged: BTreeSet<BoatId>,
     /// The shores that have read as far as this one, and since when.
     in_step: (BTreeSet<BoatId>, Time),
@@ -47,7 +45,6 @@ impl Cluster {
         if self.log.length() == 0 {
             self.vouching = Vouching {
                 takes_tokens: self.vouching.takes_tokens,
-                has_own_past: self.vouching.has_own_past,
                 was_filled_by_another: page.first_writer.is_some_and(|it| it != BoatId::SHORE),
                 ..Vouching::default()
             };
@@ -94,15 +91,6 @@ impl Shore {
         }
     }
 
-    /// Call before the page is taken in. A shore on 0.2.0 writes only if it has news, so its past may be of a log that
-    /// it never joined.
-    pub(super) fn recognise_own_past(&mut self, page: &Page) {
-        let Some(cluster) = self.cluster.as_mut().filter(|it| !it.has_read_log) else { return };
-        let own = BTreeSet::from_iter(self.log.entries().iter().map(|it| &it.basis.note));
-        cluster.vouching.has_own_past &= cluster.log.length() > 0;
-        cluster.vouching.has_own_past |= page.decided.iter().any(|note| own.contains(note));
-    }
-
     /// Call when this run has first read the log to its end. Either of the two may have lost what the other has.
     pub(super) fn compare_past_with_log(&mut self) {
         let Some(cluster) = &mut self.cluster else { return };
@@ -115,8 +103,7 @@ impl Shore {
             self.note_lack_of_a_past();
         } else {
             // Any other backup may be of an earlier log.
-            let is_of_this_log = has_joined || cluster.vouching.has_own_past;
-            let stands = |it: &Entry| !is_of_this_log || cluster.log.contains(&it.basis.note);
+            let stands = |it: &Entry| !has_joined || cluster.log.contains(&it.basis.note);
             self.volumes.discard(self.log.retract_restores(stands));
             self.state.follow(&self.log, &mut self.revision);
         }

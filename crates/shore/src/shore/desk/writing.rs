@@ -137,10 +137,7 @@ impl Shore {
     }
 
     pub(crate) fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
-        // A pause that shore only repeats must not come after a `resume`.
-        let is_repeat = proposal.entry.action == AuditAction::Paused
-            && self.state.track(self.track).steering.is_pause_disputed;
-        if self.cluster.is_some() && (proposal.needs_majority() || is_repeat) {
+        if self.cluster.is_some() && proposal.needs_majority() {
             return self.propose(vec![(proposal.entry, proposal.record)]);
         }
         self.open_term_if_blind();
@@ -159,8 +156,6 @@ impl Shore {
         let held_back = is_complete.then(|| self.view(self.now).held_back(version)).flatten().map(Box::new);
         let mut entry = Entry::new(self.clock.unix_s(self.now), version, action);
         entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
-        entry.basis.keeps_pause |=
-            self.cluster.is_some() && !self.state.track(self.track).steering.keeps_pauses;
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| self.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {
             entry.basis.runners = self.node.ledgers().iter().filter_map(|it| self.missed(it)).collect();

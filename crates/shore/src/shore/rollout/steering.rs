@@ -21,7 +21,6 @@ enum Move {
     Sign(Step),
     End(Ending),
     LookAgain,
-    RepeatPause,
 }
 
 impl Shore {
@@ -47,7 +46,6 @@ impl Shore {
                 self.look_at = self.now;
                 self.node.review_now(self.now);
             }
-            Some(Move::RepeatPause) => self.audit(version, AuditAction::Paused, None),
             None => {}
         }
     }
@@ -57,7 +55,7 @@ impl Shore {
             return Some(Move::End(ending));
         }
         if rollout.paused {
-            return self.state.track(self.track).steering.is_pause_disputed.then_some(Move::RepeatPause);
+            return None;
         }
         let ledger = self.node.ledger_of(self.track);
         let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
