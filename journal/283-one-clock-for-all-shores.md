@@ -22,3 +22,5 @@ so the clock outlives the shore that started it. Readings of one origin are neve
 
 A shore that starts with no link to another has only its wall clock, like a lone shore. If it then signs a stage or a list with a fast clock, holds end early. Nothing at that shore can tell a wrong clock from a long outage.
 Shores on 0.2.0 send no readings.
+
+[Entry 410](410-a-hold-is-a-length-of-time.md) has since replaced this design.

@@ -1,4 +1,4 @@
-# 12.151: a restored shore uses a hold's number again (partly fixed)
+# 12.151: a restored shore uses a hold's number again
 
 **Found by** an independent check of the record of orders against the promises.
 
@@ -24,3 +24,5 @@ clock for that hour, and so open the same gap to a shore that is put back by han
 
 **An independent check of the fix** gave the burst for one track. The fix read only the default track's reports, so the bug showed again. It now reads every track's, and
 `a_restored_shores_hold_passes_the_lost_ones_of_every_track` shows that.
+
+**Since fixed.** [A hold is now a length of time](../410-a-hold-is-a-length-of-time.md), which replaces the rule above and closes what was left.

@@ -23,3 +23,5 @@ at a lone shore.
 **What is left.** While the clock still lags, a shore that starts alone and lacks the hold's entry, since it was off or
 has archived it, goes by its wall clock.
 `a_shore_that_missed_a_hold_and_starts_first_keeps_to_a_clock_that_still_lags` is expected to fail.
+
+**Since fixed.** [A hold is now a length of time](../410-a-hold-is-a-length-of-time.md), which replaces the rule above and closes what was left.

@@ -14,3 +14,5 @@ started with the new key and no backhaul. The boat came into its range, took the
 **Test.** `a_shore_that_may_be_old_lists_a_hold_only_for_a_boat_that_is_behind_it`.
 
 **Cost.** While shore may be old, a hold reaches a boat only after that boat's first report.
+
+**Since fixed.** [A hold is now a length of time](../410-a-hold-is-a-length-of-time.md), which replaces the rule above and closes what was left.

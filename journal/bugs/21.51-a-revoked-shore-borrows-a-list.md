@@ -12,3 +12,5 @@ that list as proof when it comes back.
 New certificates on the gateways end it.
 
 **Test.** `an_old_gateway_lets_a_revoked_shore_take_reports`, in `verify/open-bugs`, is expected to fail.
+
+**Since fixed.** [Shores and commands no longer meet 0.2.0](../411-shores-meet-only-the-last-release.md).

@@ -10,3 +10,5 @@ the station's message, and advised using the station's version.
 
 **Why it stays.** Shore could hide the new kinds from every old command, as it does in the log that it shares with old shores. That would be code whose only use is
 to keep an old program running, and would hide that the tokens are suspended. The changelog instead gives the step: upgrade the command wherever orders are given, straight after the shores.
+
+**Since fixed.** [Shores and commands no longer meet 0.2.0](../411-shores-meet-only-the-last-release.md).

@@ -12,3 +12,5 @@
 
 **What is left.** A leader on 0.2.0 decides by its own code, and goes on. The upgraded shores show the pause until it signs its next stage.
 `a_repeated_rollout_at_an_old_leader_ends_a_pause`, in `verify/open-bugs`, is expected to fail. Its control is the old follower, on real shores.
+
+**Since fixed.** [Shores and commands no longer meet 0.2.0](../411-shores-meet-only-the-last-release.md).

@@ -24,6 +24,9 @@ pub fn run(input: &[u8]) {
         let _ = fs::remove_file(folder.path().join(&name));
         fs::write(folder.path().join(name), rest).unwrap();
     }
+    if file >> 5 & 1 == 1 {
+        fs::write(folder.path().join("countdowns"), [rest, &Hash::of(rest).0].concat()).unwrap();
+    }
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
     let _ = store.recover(&contents, || false);
     store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
