@@ -155,5 +155,6 @@ fn no_shore_shares_a_log_with_one_that_is_too_old() {
     }
     coast.outdated = None;
     coast.start(EAST, Reach::All);
+    coast.wait(5);
     coast.order(WEST, hold(60));
 }
