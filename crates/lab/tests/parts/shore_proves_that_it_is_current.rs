@@ -501,6 +501,57 @@ fn nor_that_of_one_which_newer_releases_have_crowded_out() {
 }
 
 #[test]
+fn even_after_the_rollback_of_a_still_older_version() {
+    use crate::sea::{MINUTE, Sea, plan, well};
+    let mut sea = Sea::calm();
+    mark_restored(&mut sea.shore);
+    sea.shore.restart();
+    sea.sail(2 * MINUTE, well);
+    let mut newest = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+    assert_eq!(sea.shore.publish(&newest), Some(Ok(())));
+    let hold_back = Some(HoldBack { percent: None, for_s: 86_400 });
+    sea.order(Order::Begin(Version(3), Plan { hold_back, ..plan(&[100.0]) }));
+    sea.shore.wait(5);
+    for seed in 4..75 {
+        newest = FLEET.publish(&newest, one_file(&noise(seed, 2000)));
+        for record in [newest.records[0].clone(), FLEET.stage(&newest.release, 100.0)] {
+            let now = sea.shore.time();
+            sea.shore.node.hear_record(now, record);
+            sea.shore.wait(1);
+        }
+    }
+    let before = pauses(&sea.shore);
+    sea.order(Order::Abort(NEW));
+    sea.shore.wait(5);
+    assert_eq!(pauses(&sea.shore), before);
+}
+
+/// Each manifest is as long as one can be, so these few fill the quota as some 870 of a 45 MB delta do.
+#[test]
+fn a_restored_shore_takes_a_later_release_however_many_it_has_kept() {
+    use driftnet_node::wire::{Message, Piece};
+    use driftnet_release::{Cut, Delta, Hash, Manifest};
+    let manifest = |version| {
+        let (cut, chunks) = (Cut { chunk_size: 1, expansion: 2 }, vec![Hash::of(b"chunk"); 8192]);
+        let delta = Some(Delta { base: FLEET.factory.release.id(), len: 8192, cut, chunks });
+        FLEET.sign(&Manifest { version: Version(version), delta, ..(*FLEET.factory.release).clone() }).1
+    };
+    let mut shore = ShoreAlone::new();
+    shore.disk = std::sync::Arc::new(driftnet_lab::sim::disk::MemoryDisk::new(Default::default(), 1 << 30));
+    driftnet_store::Store::provision(&*shore.disk, &FLEET.trust, &FLEET.factory.model).unwrap();
+    shore.restart();
+    (2..140).for_each(|version| assert_eq!(shore.submit(&manifest(version)), Some(Ok(()))));
+    mark_restored(&mut shore);
+    shore.restart();
+    let later = manifest(140);
+    for number in 0..Piece::count(&later) {
+        shore.receive(Message::Piece(Piece::of(&later, FLEET.trust.fleet(), number)));
+    }
+    shore.wait(5);
+    assert_eq!(shore.node.ledger().newest_live().version, Version(140));
+}
+
+#[test]
 fn nor_that_of_one_which_was_resumed_and_then_replaced() {
     use crate::sea::{MINUTE, Sea, gated, well};
     let hold_back = Some(HoldBack { percent: None, for_s: 86_400 });

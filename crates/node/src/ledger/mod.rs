@@ -80,6 +80,7 @@ impl Ledger {
     fn filled(mut self, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
         records.into_iter().for_each(|record| _ = self.enter(record));
         self.recount();
+        self.quota = Quota::of(self.compared().map(|record| &**record), self.trust.epoch());
         self
     }
 

@@ -27,6 +27,13 @@ struct Usage {
 }
 
 impl Quota {
+    /// For a ledger that has just been read or rebuilt. Shore keeps every release, so only those in the window may count.
+    pub fn of<'a>(in_window: impl Iterator<Item = &'a Record>, open: Epoch) -> Self {
+        let mut quota = Self::default();
+        in_window.for_each(|record| quota.note(record, open));
+        quota
+    }
+
     pub fn note(&mut self, record: &Record, open: Epoch) {
         let usage = match &record.content {
             Content::Release(release) if release.epoch == open => &mut self.manifests,

@@ -26,6 +26,9 @@ const MOST_VERDICTS: usize = 8;
 pub(crate) struct Releases {
     /// The release of the latest entry comes last.
     recent: Vec<(Version, Facts)>,
+    /// The highest version that has left `recent`. A snapshot of an earlier release does not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    newest_forgotten: Option<Version>,
     /// The last verdict on each version, in the same order.
     verdicts: Vec<Entry>,
     /// The numbers of the latest amendments that the operator handed to this shore.
@@ -134,7 +137,9 @@ impl Releases {
 
     /// Whether newer releases may have pushed out what was known of this one.
     pub fn have_crowded_out(&self, version: Version) -> bool {
-        self.recent.len() >= MOST_RELEASES && self.recent.iter().all(|(it, _)| *it > version)
+        let is_before_all =
+            self.recent.len() >= MOST_RELEASES && self.recent.iter().all(|(it, _)| *it > version);
+        is_before_all || self.of(version).is_none() && Some(version) <= self.newest_forgotten
     }
 
     pub fn of(&self, version: Version) -> Option<&Facts> {
@@ -261,7 +266,7 @@ impl Releases {
         let staged: BTreeSet<_> = staged.rev().take(MOST_RELEASES / 2).map(|(at, _)| at).collect();
         let worth = |&at: &usize| (self.recent[at].1.recall.is_some(), staged.contains(&at));
         if let Some(least) = (0..self.recent.len()).min_by_key(worth) {
-            self.recent.remove(least);
+            self.newest_forgotten = self.newest_forgotten.max(Some(self.recent.remove(least).0));
         }
     }
 
