@@ -20,6 +20,7 @@
 //! is in `driftnet-transfer`.
 
 mod air;
+mod checkpoints;
 mod chunks;
 mod context;
 mod cut;
@@ -38,6 +39,7 @@ mod timers;
 mod track;
 pub mod wire;
 
+pub use checkpoints::MOST_ECHOES;
 pub use cut::cut;
 pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time, backoff};
 pub use driftnet_transfer as transfer;

@@ -95,6 +95,12 @@ pub enum Unconfirmed {
     /// The order was sent to the log that shores share, and no answer came.
     #[error("the order was sent to the shared log, and may or may not be in it: {0}")]
     Unknown(String),
+    /// A token has ordered a rollback, and shore cannot yet tell whether the token stands.
+    #[error(
+        "the rollback is not signed yet, because {0}. Shore signs it when a boat answers, if the token stands and shore has \
+         not restarted; `driftnet rollback` on shore's own computer signs it at once"
+    )]
+    Kept(String),
     #[error(
         "the release is published, but no other shore has all of it yet; keep your copy until `driftnet status` shows \
          that another holds it"

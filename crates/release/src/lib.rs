@@ -5,6 +5,7 @@
 
 mod amendment;
 mod bounded;
+mod checkpoint;
 mod chunk;
 mod code;
 mod declaration;
@@ -43,6 +44,7 @@ mod voucher;
 mod warrant;
 
 pub use amendment::{Amendment, Change, Keys};
+pub use checkpoint::{Checkpoint, Echo, EntryMark};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};

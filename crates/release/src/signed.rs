@@ -77,6 +77,8 @@ pub(crate) mod kind {
     pub const TRACK_SUMMARY: u8 = 49;
     pub const WARRANT: u8 = 50;
     pub const LOG_PIECE: u8 = 51;
+    pub const CHECKPOINT: u8 = 60;
+    pub const ECHO: u8 = 61;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

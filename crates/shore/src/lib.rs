@@ -46,5 +46,6 @@ pub use self::{
     reports::Heard,
     shore::{Bookmark, Listed, Patience, Shore, notes_of_restore},
     station::Station,
+    timers::WITNESS_TIMEOUT,
     view::{BoatLog, BoatView, Event, FleetView, HeldBack, HoldOrder, HoldView, ShoreView, TrialView},
 };

@@ -86,6 +86,14 @@ pub(crate) const FIRST_BOAT_DELAY: Duration = seconds(2);
 pub(crate) const CLAIMED_RECORDS_TIMEOUT: Duration = seconds(120);
 /// How long a rollout waits for a second place that has not answered, before shore pauses it.
 pub(crate) const SECOND_PLACE_TIMEOUT: Duration = seconds(30);
+/// How long an order waits for the boats to answer shore's roll call.
+pub const WITNESS_TIMEOUT: Duration = seconds(60);
+/// When a token's rollback has waited this long for them, its caller is told that it is kept. A command gives up after 15 s.
+pub(crate) const KEPT_ROLLBACK_ANSWER_DELAY: Duration = seconds(10);
+/// Boats that shore hears, and that leave its roll call unanswered for this long, run a program that knows no checkpoints.
+pub(crate) const ECHO_TIMEOUT: Duration = seconds(8);
+/// How long after a roll call its answer is good for a stage, which may wait for the signer in between.
+pub(crate) const ECHO_LIFETIME: Duration = seconds(20);
 
 // A rollout key that is kept outside shore.
 

@@ -78,6 +78,8 @@ pub struct Contents {
     pub second_is_unread: bool,
     /// There is one, and it [is blank](crate::Remembered::is_blank).
     pub second_is_blank: bool,
+    /// Shore's newest checkpoint as the data folder has it, and as the second place does. It is not verified.
+    pub shores_checkpoint: [Option<Bytes>; 2],
 }
 
 impl Contents {
@@ -114,6 +116,7 @@ impl Contents {
             from_second: None,
             second_is_unread: false,
             second_is_blank: false,
+            shores_checkpoint: [None, None],
         }
     }
 

@@ -7,7 +7,7 @@ use driftnet_release::{
     BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, Version, XorSet,
 };
 
-use crate::{Kept, Mark, Past, SecondChange, SpareDelta, SpareModel, Spared, Volume, VolumeFile};
+use crate::{Kept, Mark, Past, Place, SecondChange, SpareDelta, SpareModel, Spared, Volume, VolumeFile};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -104,6 +104,8 @@ pub enum Job {
     KeepParity(Release),
     /// Brings the second place up to date. Needs no new space, within a reserve.
     SaveSecond(SecondChange),
+    /// Replaces shore's checkpoint in one place.
+    SaveCheckpoint(Place, Bytes),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
     SpareDelta(SpareDelta),
     /// Copies some blocks of a built version to shore's second place, unless they are sound there.
@@ -187,6 +189,8 @@ impl Job {
             Self::Encode(..) | Self::ReadChunk(_) | Self::ListVolumes | Self::ReadVolume(_) => Lane::Encodes,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(..) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
+            Self::SaveCheckpoint(Place::Second, _) => Lane::Second,
+            Self::SaveCheckpoint(Place::Data, _) => Lane::Spares,
             Self::SpareDelta(_) | Self::SpareModel(_) | Self::RestoreModel(_) | Self::SpareAudit(_) => {
                 Lane::Spares
             }
@@ -247,6 +251,7 @@ pub enum Done {
     KeepParity(Release, Result<(), JobError>),
     /// With what the place holds that was never added by this process, nor told of before. `None` if it could not be read.
     SaveSecond(Option<Vec<Kept>>, Result<(), JobError>),
+    SaveCheckpoint(Place, Result<(), JobError>),
     SpareDelta(Release, Spared, Result<(), JobError>),
     /// With the block that comes next, unless the copy is whole.
     SpareModel(Release, Result<Option<u16>, JobError>),

@@ -5,6 +5,7 @@
 
 mod archive;
 mod build;
+mod checkpoint_file;
 mod chunks;
 mod contents;
 mod disk;
@@ -35,6 +36,7 @@ mod versions;
 mod watched;
 
 pub use archive::{Volume, VolumeFile};
+pub use checkpoint_file::{CHECKPOINT, Place};
 pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use durable::HOLDS_ARE_TIMED;

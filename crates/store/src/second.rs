@@ -18,7 +18,7 @@ use driftnet_release::{BoatId, Content, Record, TrackName, Trust, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, JobError, check_format,
+    Disk, JobError, check_format, checkpoint_file,
     durable::{Drafts, file_len, tidy},
     log::{frame, scan},
     versions::twice,
@@ -80,6 +80,8 @@ pub struct Remembered {
     pub is_unread: bool,
     /// This is not the second place that the station last used. Only the driver can tell.
     pub is_another: bool,
+    /// Shore's newest checkpoint. It is not verified.
+    pub checkpoint: Option<Bytes>,
 }
 
 impl Remembered {
@@ -94,7 +96,7 @@ impl Remembered {
         let (is_unread, bytes) = (whole.is_err(), whole.or_else(|_| salvage(disk))?);
         let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
         let charter = Trust::from_bytes(read_charter(disk)).ok();
-        Ok(Self { charter, entries, is_unread, ..Self::default() })
+        Ok(Self { charter, entries, is_unread, checkpoint: checkpoint_file::read(disk), ..Self::default() })
     }
 
     /// Whether it has nothing of the station's last run. So does a place look whose medium is not mounted.

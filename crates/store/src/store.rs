@@ -12,6 +12,7 @@ use driftnet_release::{Math, ModelError, Part, Record, Release, TrackName, Trust
 
 use crate::{
     Contents, Disk, Done, Job, JobError, Kept, Noted, Reading, Remembered, Spared, check_format,
+    checkpoint_file,
     chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -79,6 +80,8 @@ impl Store {
         drafts.avoid(&left);
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
+        let in_second = remembered.checkpoint.clone().filter(|_| !remembered.is_foreign(&trust));
+        let shores_checkpoint = [checkpoint_file::read(&*disk), in_second];
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
         let (holds_in_second, remembered): (Vec<_>, _) = remembered.into_iter().partition(Kept::is_of_a_hold);
         let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
@@ -125,6 +128,7 @@ impl Store {
             holds_in_second,
             second_is_unread,
             second_is_blank,
+            shores_checkpoint,
             ..Contents::empty(trust, factory)
         });
         Ok((store, contents))
@@ -276,6 +280,9 @@ impl Store {
             Job::SpareModel(job) => Done::SpareModel(job.release.clone(), self.spare_model(&job)),
             Job::RestoreModel(release) => Done::RestoreModel(release.clone(), self.restore_model(&release)),
             Job::SpareAudit(kept) => Done::SpareAudit(self.spare_audit(kept).map_err(Into::into)),
+            Job::SaveCheckpoint(place, signed) => {
+                Done::SaveCheckpoint(place, self.save_checkpoint(place, &signed).map_err(Into::into))
+            }
             Job::SaveSecond(change) => {
                 let (second, mut found) = (self.second.as_ref().expect("the store has one"), None);
                 let result = second.save(&self.charter, &change, &mut found);

@@ -21,7 +21,7 @@ use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, 
 
 use crate::{
     FLEET, boat_key, joined, parts,
-    statements::{missing_list, question, report, signed, unsigned},
+    statements::{checkpoint, echo, missing_list, question, report, signed, unsigned},
     station::{LICENCE, MOVING, Station},
 };
 
@@ -65,6 +65,8 @@ fn with_signatures(mut message: Message) -> Message {
         Message::MissingList(statement) | Message::Testimony(statement) | Message::Question(statement) => {
             *statement = signed(statement)
         }
+        Message::Checkpoint(statement) => *statement = signed(statement),
+        Message::RollCall(call) => call.echoes.iter_mut().for_each(|echo| *echo = signed(echo)),
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
         Message::Reports(batch) => {
             batch.envelopes.iter_mut().for_each(|envelope| envelope.report = signed(&envelope.report))
@@ -125,6 +127,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Question(unsigned(&question())),
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
+        Message::Checkpoint(unsigned(&checkpoint())),
+        Message::RollCall(RollCall { challenge: 1, wanted: 3, round: 1, hops: 1, echoes: vec![unsigned(&echo())] }),
         Message::Challenge(1),
         Message::Testimony(unsigned(
             &Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }

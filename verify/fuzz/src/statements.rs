@@ -36,6 +36,8 @@ pub fn run(input: &[u8]) {
         assert!(boat.node.status().held_for_s <= Hold::LONGEST_S.into());
     }
     let _ = Question::verify(&statement, ledger.trust());
+    let _ = Checkpoint::verify(&statement, ledger.trust());
+    let _ = Echo::verify(&statement, ledger.trust());
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -59,8 +61,8 @@ pub fn run(input: &[u8]) {
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3 | 41) => 2,
-        Some(4 | 5 | 24 | 30 | 22 | 42 | 43 | 50) => 3,
-        Some(19 | 25 | 44 | 51) => 101,
+        Some(4 | 5 | 24 | 30 | 22 | 42 | 43 | 50 | 60) => 3,
+        Some(19 | 25 | 44 | 51 | 61) => 101,
         Some(23) => 100,
         _ => 1,
     };
@@ -102,6 +104,16 @@ pub(crate) fn missing_list() -> Bytes {
         ..MissingList::default()
     };
     list.sign(&FLEET.rollout_key, &FLEET.trust)
+}
+
+pub(crate) fn checkpoint() -> Bytes {
+    let last_entry = Some(EntryMark { serial: 1, ..EntryMark::default() });
+    Checkpoint { number: 1, last_entry, ..Checkpoint::default() }.sign(&FLEET.rollout_key, &FLEET.trust)
+}
+
+pub(crate) fn echo() -> Bytes {
+    let echo = Echo { challenge: 1, epoch: Epoch::FIRST, number: 0, licence: LICENCE.clone() };
+    echo.sign(&boat_key(BoatId(1)), &FLEET.trust)
 }
 
 pub(crate) fn question() -> Bytes {

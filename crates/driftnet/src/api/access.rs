@@ -3,11 +3,11 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Condvar, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
-use driftnet_shore::{Caller, Role, Token, TokenHash};
+use driftnet_shore::{Caller, Refusal, Role, Token, TokenHash, Unproven, WITNESS_TIMEOUT};
 
 use crate::control::{Denied, Who};
 
@@ -17,7 +17,7 @@ const LONGEST_NAME: usize = 80;
 type Tokens = BTreeMap<TokenHash, Token>;
 
 #[derive(Clone, Default)]
-pub struct Access(Arc<Mutex<Known>>);
+pub struct Access(Arc<Mutex<Known>>, Arc<Condvar>);
 
 #[derive(Default)]
 struct Known {
@@ -25,6 +25,8 @@ struct Known {
     tokens: Option<Tokens>,
     /// See [`Station::takes_tokens`](driftnet_shore::Station::takes_tokens).
     is_ready: bool,
+    /// See [`Station::awaited_witnesses`](driftnet_shore::Station::awaited_witnesses).
+    awaited_witnesses: Option<Unproven>,
 }
 
 impl Access {
@@ -34,6 +36,21 @@ impl Access {
         if known.tokens.as_ref() != Some(tokens) {
             known.tokens = Some(tokens.clone());
         }
+    }
+
+    /// Call after [`update`](Self::update), since the boats' answers may have suspended tokens.
+    pub fn set_awaited_witnesses(&self, why: Option<Unproven>) {
+        if std::mem::replace(&mut self.lock().awaited_witnesses, why).is_some() {
+            self.1.notify_all();
+        }
+    }
+
+    /// Blocks until the boats have confirmed that shore lacks no revocation, or an order would have been refused.
+    pub fn wait_for_witnesses(&self) -> Result<(), Refusal> {
+        let waited =
+            self.1.wait_timeout_while(self.lock(), WITNESS_TIMEOUT, |it| it.awaited_witnesses.is_some());
+        let why = waited.expect("a panic ends the daemon").0.awaited_witnesses.clone();
+        why.map_or(Ok(()), |why| Err(Refusal::Unproven(why)))
     }
 
     pub fn is_ready(&self) -> bool {

@@ -18,7 +18,7 @@ use super::{
     quantities::{Share, duration, optional_duration, percents, whole_seconds},
     reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence, whole_rules},
-    stage::warn_unless_shared,
+    stage::{warn_unless_shared, warn_unless_witnessed},
     timers,
     wait::wait,
 };
@@ -118,10 +118,13 @@ impl Rollout {
             return wait(&shore, version, None, timeout, format);
         }
         let aborts = matches!(self.action, Some(Action::Abort));
+        let pauses = matches!(self.action, Some(Action::Pause));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_ORDER_TIMEOUT)));
         let (fleet, synced, text) = self.order(&shore, version)?;
         if aborts {
             warn_unless_shared(&shore, &synced);
+        } else if pauses {
+            warn_unless_witnessed(&shore);
         }
         if waits && synced.is_ok() {
             return wait(&shore, version, Some(&fleet), timeout, format)

@@ -175,6 +175,16 @@ pub fn warn_unless_shared(station: &Client, synced: &Result<()>) {
     unless_shared(station, synced).into_iter().for_each(warn);
 }
 
+/// For a pause or a token's revocation, which no signed record tells of.
+pub fn warn_unless_witnessed(shore: &Client) {
+    if !shore.is_soon_witnessed() {
+        warn(
+            "Warning: this is in force, but no boat has confirmed hearing of it yet. Until one has, putting back an older \
+             copy of shore's disks would undo it unnoticed.",
+        );
+    }
+}
+
 /// The warning for a rollback that no other station confirms in time.
 pub fn unless_shared(station: &Client, synced: &Result<()>) -> Option<&'static str> {
     (!station.is_soon_in_step()).then_some(if synced.is_ok() {

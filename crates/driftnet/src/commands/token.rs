@@ -113,6 +113,7 @@ impl Token {
             }
             Self::Revoke { name, .. } => {
                 let revoked = revoke(&shore, name)?;
+                super::stage::warn_unless_witnessed(&shore);
                 if !revoked.out_of_touch.is_empty() {
                     warn(format_args!(
                         "Warning: the token may still work at these shores, which have not said that they heard of this: {}. \

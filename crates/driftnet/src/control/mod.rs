@@ -240,7 +240,7 @@ impl From<Unconfirmed> for Reply {
             Unconfirmed::Refused(reason) => Self::Refused(reason),
             Unconfirmed::Unsynced(reason) => Self::Unsynced(reason),
             Unconfirmed::Unknown(reason) => Self::Unknown(reason),
-            Unconfirmed::Uncopied => Self::Unfinished(unconfirmed.to_string()),
+            Unconfirmed::Uncopied | Unconfirmed::Kept(_) => Self::Unfinished(unconfirmed.to_string()),
         }
     }
 }

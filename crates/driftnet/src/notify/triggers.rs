@@ -380,6 +380,7 @@ mod tests {
             recovered: true,
             restored: false,
             may_be_old: None,
+            no_boat_knows_last_order: false,
             alerts: Vec::new(),
             rollout: None,
             trial: None,

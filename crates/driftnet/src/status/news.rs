@@ -4,8 +4,8 @@
 
 use driftnet_shore::{AuditAction, Author, Entry, FleetView};
 
-/// A shore that is catching up hears a release, its rollback and the later stages within this time, in any order.
-const CATCHING_UP_S: u64 = 120;
+/// A rollback waits this long at most for shore to finish comparing records, and then counts as a recall.
+const LONGEST_DOUBT_S: u64 = 120;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum News {
@@ -27,7 +27,6 @@ pub fn of(entry: &Entry, fleet: &FleetView) -> News {
 }
 
 fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
-    let is_near = |unix_s: u64| unix_s.abs_diff(rollback.unix_s) <= CATCHING_UP_S;
     let has_caught_up_since = |release: &Entry| {
         let mut between =
             fleet.audit.iter().filter(|it| (release.serial..rollback.serial).contains(&it.serial));
@@ -36,13 +35,12 @@ fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
     let is_its_release =
         |it: &&Entry| it.version == rollback.version && matches!(it.action, AuditAction::Published { .. });
     let came_with_its_release = fleet.audit.iter().rfind(is_its_release).map(|release| {
-        release.action == AuditAction::Published { by: Author::Elsewhere }
-            && is_near(release.unix_s)
-            && !has_caught_up_since(release)
+        release.action == AuditAction::Published { by: Author::Elsewhere } && !has_caught_up_since(release)
     });
     // Boats forget an old release, and keep its rollback.
-    let is_being_restored =
-        |it: &Entry| it.action == AuditAction::Restored && is_near(it.unix_s) && !has_caught_up_since(it);
+    let is_being_restored = |it: &Entry| {
+        it.action == AuditAction::Restored && it.serial < rollback.serial && !has_caught_up_since(it)
+    };
     let came_with_its_release =
         came_with_its_release.or(fleet.audit.iter().any(is_being_restored).then_some(true));
     let is_for_all = |it: &&Entry| matches!(it.action, AuditAction::Staged { percent: 100.0, .. });
@@ -54,7 +52,11 @@ fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
     let mut for_all = at_100.filter(|&version| has_no_labels(version) && is_live(version));
     match came_with_its_release {
         Some(true) if for_all.any(|version| version > rollback.version) => News::None,
-        Some(true) | None if !fleet.recovered && is_near(fleet.unix_s) => News::Undecided,
+        Some(true) | None
+            if !fleet.recovered && fleet.unix_s.abs_diff(rollback.unix_s) <= LONGEST_DOUBT_S =>
+        {
+            News::Undecided
+        }
         _ => News::Recall,
     }
 }

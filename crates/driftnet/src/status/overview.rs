@@ -129,7 +129,7 @@ impl<'a> Overview<'a> {
 fn caveats(fleet: &FleetView) -> Vec<String> {
     let unmet = || {
         (!fleet.recovered)
-            .then(|| "Until it has compared records with a boat, shore signs only rollbacks.".into())
+            .then(|| "Until boats have confirmed that it is up to date, shore signs only rollbacks.".into())
     };
     let old =
         fleet.may_be_old.as_ref().map(|why| format!("This may be old, because {why}; {}.", why.remedy()));

@@ -390,9 +390,8 @@ fn a_stage_that_names_a_boat_which_the_roster_lacks_bars_the_all_clear() {
     assert!(!status.contains("Each boat") && status.contains("roster lacks"), "{status}");
 }
 
-/// An open bug, 14.3: no record names the boat.
+/// No record names the boat, but the checkpoint counts it.
 #[test]
-#[should_panic(expected = "a false all-clear")]
 fn so_does_a_stage_for_everyone() {
     assert!(!status_without_a_later_boat("stage 2 --percent 100").contains("Each boat"), "a false all-clear");
 }

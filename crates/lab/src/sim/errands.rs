@@ -81,7 +81,7 @@ impl Errands {
         let answer = match result {
             Ok(()) | Err(Unconfirmed::Unsynced(_)) => Answer::Confirmed,
             Err(Unconfirmed::Refused(why)) => Answer::Refused(why),
-            Err(Unconfirmed::Unknown(_) | Unconfirmed::Uncopied) => Answer::Unknown,
+            Err(Unconfirmed::Unknown(_) | Unconfirmed::Kept(_) | Unconfirmed::Uncopied) => Answer::Unknown,
         };
         let refused = errand.publishes().filter(|_| matches!(answer, Answer::Refused(_)));
         match (given, answer) {

@@ -17,6 +17,7 @@ mod a_stage_is_a_set_of_boats;
 mod a_version_keeps_its_pause_and_its_rules;
 mod a_version_that_keeps_health_from_starting;
 mod an_all_clear_needs_the_boats_own_word;
+mod an_old_image_of_shore_is_found_out;
 mod checker_catches_broken_promises;
 mod chunks_share_a_commit;
 mod doubt_is_not_forgotten;

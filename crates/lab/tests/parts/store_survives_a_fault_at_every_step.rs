@@ -160,6 +160,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveStarts(_, count) => contents.short_starts == *count,
         Job::SaveSlowestLoad(_, seconds) => contents.slowest_load_s == *seconds,
         Job::SaveHold(_, it) => contents.hold == driftnet_store::Reading::Found(it.clone()),
+        Job::SaveCheckpoint(_, it) => contents.shores_checkpoint[0].as_ref() == Some(it),
         Job::SaveMeasurements(_, it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),

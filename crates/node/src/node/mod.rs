@@ -1,6 +1,7 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
 mod backhaul;
+mod checkpoints;
 mod for_shore;
 mod handover;
 mod leftovers;
@@ -84,6 +85,7 @@ pub struct Node {
     submissions: Submissions,
     leftovers: leftovers::Leftovers,
     router: Router,
+    checkpoints: checkpoints::Checkpoints,
     log_sender: LogSender,
     /// A random number that tells this start from every other.
     boot: u32,
@@ -132,6 +134,13 @@ impl Node {
             peer_digests: Vec::new(),
             submissions: Submissions::default(),
             router: Router::new(&mut cx),
+            checkpoints: checkpoints::Checkpoints::new(
+                now,
+                settings.id,
+                ledgers.trust(),
+                &contents,
+                settings.seed,
+            ),
             log_sender: LogSender::default(),
             boot,
             saves: Saves::default(),
@@ -223,6 +232,7 @@ impl Node {
 
     fn handle_message(&mut self, from: BoatId, proven: Proven, message: &Message) {
         self.tracks.iter_mut().for_each(Track::note_company);
+        self.overhear_for_checkpoints(from, message);
         let Self { cx, interface, out, ledgers, .. } = self;
         match message {
             _ if !cx.prover.heeds(cx.now, proven, message) => {}
@@ -263,6 +273,9 @@ impl Node {
         if now >= self.router.deadline() {
             self.router.poll(&mut self.cx, &mut self.interface);
         }
+        if now >= self.checkpoints.deadline() {
+            self.poll_checkpoints();
+        }
         self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interface));
         if now >= self.review_at {
             self.review();
@@ -300,6 +313,9 @@ impl Node {
             Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
+            Done::SaveCheckpoint(place, result) => {
+                return self.checkpoints.copies.handle_saved(now, place, result.is_ok());
+            }
             Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
@@ -389,6 +405,7 @@ impl Node {
             .min(self.interface.deadline())
             .min(self.gossip.deadline())
             .min(self.router.deadline())
+            .min(self.checkpoints.deadline())
             .min(self.transfer.strategy.deadline())
             .max(self.cx.now)
     }
@@ -438,6 +455,7 @@ impl Node {
             self.review_versions();
             self.forget_the_past();
         }
+        self.review_checkpoints();
         self.poll_strategy();
         self.review_health();
     }

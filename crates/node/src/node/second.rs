@@ -224,6 +224,7 @@ impl Node {
         let (was_read, was_blank) = (!remembered.is_unread, remembered.is_blank());
         let is_foreign = remembered.is_foreign(self.ledgers.trust());
         let found = if is_foreign { Vec::new() } else { self.merge(remembered.entries) };
+        remembered.checkpoint.iter().for_each(|signed| self.keep_checkpoint(signed));
         if was_read {
             self.second.awaited_until = now;
         }

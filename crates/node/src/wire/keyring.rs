@@ -99,7 +99,7 @@ fn key_for(message: &Message) -> Key {
         Installed(_) | InstalledOnTracks(_) => Key::Founding,
         Transfer(_) | WantVouchers | Voucher(_) | Search(_) => Key::Newest,
         GradientAdvert(_) | Reports(_) | Taken { .. } | MissingList(_) | FloodedReport(_) => Key::Newest,
-        Question(_) | Challenge(_) | Testimony(_) => Key::Newest,
+        Question(_) | Challenge(_) | Testimony(_) | Checkpoint(_) | RollCall(_) => Key::Newest,
         Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
     }
 }

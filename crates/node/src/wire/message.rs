@@ -102,6 +102,9 @@ pub enum Message {
     OlderInventory(Digest, Vec<RecordTag>),
     /// A hash of all my rollbacks.
     RollbackHash(#[serde(with = "postcard::fixint::le")] u64),
+    /// The newest signed [`Checkpoint`](driftnet_release::Checkpoint) that I hold.
+    Checkpoint(Bytes),
+    RollCall(RollCall),
 }
 
 impl<M: Protocol> From<M> for Message {
@@ -146,6 +149,20 @@ pub(crate) fn repeats_a_kind(messages: &[Message]) -> bool {
         !matches!(message, Message::FloodedReport(_) | Message::Piece(_) | Message::Summary(_))
             && messages[..at].iter().any(|earlier| earlier.is_same_kind(message))
     })
+}
+
+/// The answers to shore's roll call that the sender has gathered. With fewer than are `wanted`, it asks for more.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RollCall {
+    #[serde(with = "postcard::fixint::le")]
+    pub challenge: u64,
+    pub wanted: u8,
+    /// Rises each time that shore repeats the call.
+    pub round: u32,
+    /// How far the call had come from shore when the sender heard it.
+    pub hops: u8,
+    /// Each is a signed [`Echo`](driftnet_release::Echo).
+    pub echoes: Vec<Bytes>,
 }
 
 /// What the sender knows of the way to one model.

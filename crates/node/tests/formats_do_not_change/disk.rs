@@ -1,7 +1,7 @@
 use std::{fs, path::Path, sync::Arc};
 
 use driftnet_release::*;
-use driftnet_store::*;
+use driftnet_store::{Checkpoint, *};
 
 use crate::{delta, expect_vectors};
 

@@ -133,6 +133,15 @@ fn every_kind_of_signed_statement() {
         answered: vec![(BoatId(3), 4660)],
     };
     let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };
+    let mark = |serial| Some(EntryMark { term: 1, term_id: 300, serial, name: 7 });
+    let checkpoint = Checkpoint {
+        number: 300,
+        last_entry: mark(9),
+        last_revocation: mark(4),
+        last_boat: 900,
+        last_hold: 5,
+    };
+    let echo = Echo { challenge: 300, epoch: Epoch::FIRST, number: 7, licence: "licence".into() };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),
@@ -147,6 +156,8 @@ fn every_kind_of_signed_statement() {
             Testimony { challenge: 300, digest: 7, licence: "licence".into() }.sign(&auk, &fleet.trust),
         ),
         ("question", question.sign(&Secret::from_seed([10; 32]), &fleet.trust)),
+        ("checkpoint", checkpoint.sign(&fleet.rollout_key, &fleet.trust)),
+        ("echo", echo.sign(&auk, &fleet.trust)),
     ];
 
     expect_vectors("statements.txt", vectors);

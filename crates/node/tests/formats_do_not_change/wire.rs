@@ -186,6 +186,17 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("summary", Message::Summary("summary".into())),
         ("older_inventory", Message::OlderInventory(Digest(300), vec![RecordTag(300)])),
         ("rollback_hash", Message::RollbackHash(300)),
+        ("checkpoint", Message::Checkpoint("checkpoint".into())),
+        (
+            "roll_call",
+            Message::RollCall(RollCall {
+                challenge: 300,
+                wanted: 3,
+                round: 2,
+                hops: 1,
+                echoes: vec!["echo".into()],
+            }),
+        ),
     ]
 }
 

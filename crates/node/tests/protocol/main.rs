@@ -7,6 +7,7 @@ mod office;
 
 mod a_boat_holds_what_it_says;
 mod a_boat_in_doubt_is_told_why;
+mod a_boat_is_shores_witness;
 mod a_boat_reports_what_it_measured;
 mod a_boat_steps_only_where_it_may;
 mod a_boat_that_has_gone_gets_few_offers;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_node::wire::{Digest, RecordTag, RouteAdvert};
+use driftnet_node::wire::{Digest, RecordTag, RollCall, RouteAdvert};
 use driftnet_release::{BitSet, Part, ReleaseId};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,10 @@ pub(crate) enum Body {
     Digest(Digest),
     /// A signed summary of one track's rollbacks.
     Summary(Bytes),
+    /// The newest signed checkpoint that the sender holds. It is sent whenever that changes.
+    Checkpoint(Bytes),
+    /// What the sender has of shore's roll call, as on the air.
+    RollCall(RollCall),
 }
 
 impl Body {

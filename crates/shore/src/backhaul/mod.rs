@@ -14,7 +14,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_node::{Node, Notice, wire::Digest};
+use driftnet_node::{
+    Node, Notice,
+    wire::{Digest, RollCall},
+};
 use driftnet_release::{BoatId, Part};
 
 pub use self::message::{Message, Priority};
@@ -72,6 +75,9 @@ struct Peer {
     takes_reports: bool,
     /// The last missing-report list that crossed the connection.
     missing_list: Bytes,
+    /// The last checkpoint and the last roll call that the peer has been sent.
+    checkpoint: Bytes,
+    roll_call: Option<RollCall>,
     /// When the peer was last sent route adverts, and whether there were any.
     advertised: Option<(Time, bool)>,
 }
@@ -146,6 +152,8 @@ impl Backhaul {
             }
             Body::Digest(digest) => peer.digest = Some(digest),
             Body::Summary(signed) => peer.summaries.handle(signed),
+            Body::Checkpoint(signed) => node.hear_checkpoint(from, &signed),
+            Body::RollCall(heard) => node.hear_roll_call(&heard),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
                 peer.proof.iter_mut().for_each(|it| it.handle_list(node.ledgers().trust(), &bytes));
@@ -232,6 +240,8 @@ impl Peer {
         self.summaries.review(node, out, id);
         let digest = node.ledgers().digest();
         if self.digest_sent.replace(digest) != Some(digest) {
+            // The peer may have lacked the keys for the last checkpoint, until these records came.
+            self.checkpoint.clear();
             out.send(id, Body::Digest(digest));
         }
         self.takes_reports = id.is_shore() && self.is_proven(node);
@@ -239,6 +249,14 @@ impl Peer {
         {
             self.missing_list = list.clone();
             out.send(id, Body::MissingList(list.clone()));
+        }
+        if let Some(signed) = node.signed_checkpoint().filter(|&it| *it != self.checkpoint) {
+            self.checkpoint = signed.clone();
+            out.send(id, Body::Checkpoint(signed.clone()));
+        }
+        if let Some(call) = node.roll_call().filter(|it| Some(it) != self.roll_call.as_ref()) {
+            self.roll_call = Some(call.clone());
+            out.send(id, Body::RollCall(call));
         }
         if self.advertised.is_none_or(|(at, _)| now - at >= ADVERT_INTERVAL) {
             let adverts = node.adverts();

@@ -19,6 +19,14 @@ pub enum Unproven {
         "shore was restored or replaced, and only {agreeing} of {boats} boats have said that they know of no later version"
     )]
     FewBoats { agreeing: usize, boats: usize },
+    /// A lone shore has started, and too few boats have said that they hold no later checkpoint.
+    #[error(
+        "shore has just started, and only {answered} of the {needed} boats that it needs have confirmed that its disk is not an old copy"
+    )]
+    Unanswered { answered: usize, needed: usize },
+    /// The fleet holds a checkpoint that the log lacks, and shore has yet to enter a restore.
+    #[error("the boats know of orders that this shore lacks")]
+    Overtaken,
 }
 
 impl Unproven {
@@ -27,7 +35,8 @@ impl Unproven {
         match self {
             Self::CutOff { .. } => "use another shore, or see to etcd",
             Self::Unmerged { .. } => "start every shore, or give `driftnet vouch` if one is lost for good",
-            Self::Restored | Self::FewBoats { .. } => {
+            Self::Overtaken => "if another copy of shore is running, stop one of the two",
+            Self::Restored | Self::FewBoats { .. } | Self::Unanswered { .. } => {
                 "check its radio, or give `driftnet vouch` if you know that it lacks no release or rollback"
             }
         }

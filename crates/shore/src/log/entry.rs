@@ -60,6 +60,9 @@ pub struct Basis {
     /// With a restore: the tokens that were made before it await the operator's word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) suspends_tokens: bool,
+    /// With a restore, or its end: the name of the last entry that the newest checkpoint knew, which this log may lack.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) passes: Option<u64>,
     /// With an entry that a restore must overrule: the restores that its writer knew. Its place in the log cannot tell,
     /// since a restored shore does not know how far the log had come.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -89,6 +89,11 @@ impl LocalLog {
         &self.entries
     }
 
+    /// Every entry that is not archived, whether or not it counts. The latest come first.
+    pub(super) fn with_the_void(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().rev().chain(&self.void)
+    }
+
     /// The entries that have their places, and those that are still ahead.
     pub fn split(&self) -> (&[Entry], &[Entry]) {
         self.entries.split_at(self.entries.partition_point(|entry| !entry.is_ahead()))

@@ -5,6 +5,7 @@
 
 mod entry;
 mod local;
+mod marks;
 mod note;
 pub(crate) mod seal;
 pub(crate) mod shared;

@@ -14,7 +14,7 @@ use crate::findings::{Alert, Verdict};
 
 /// Names both an entry that was written ahead, and its copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EntryId(u64);
+pub(crate) struct EntryId(pub(super) u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -143,6 +143,8 @@ pub enum Refusal {
     NoSuchToken(String),
     #[error("the token has been revoked")]
     TokenRevoked,
+    #[error("shore has been restored, so the token is suspended; see `driftnet token list` at shore")]
+    TokenSuspended,
     #[error("no token is suspended, so there is nothing to confirm")]
     NoSuspendedToken,
     #[error("only shore can do that; name its config with --config")]

@@ -171,10 +171,11 @@ impl Shore {
 
     pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
         self.listen();
-        let output = self.out.pop()?;
-        if let Output::Submitted { ticket, .. } = &output {
+        let mut output = self.out.pop()?;
+        if let Output::Submitted { ticket, .. } = &mut output {
             self.desk.callers.remove(ticket);
             self.desk.new_releases.remove(ticket);
+            *ticket = self.desk.answer_as.remove(ticket).unwrap_or(*ticket);
         }
         Some(output)
     }
@@ -182,6 +183,7 @@ impl Shore {
     /// Queues the node's outputs, and acts on each notice in its place among them.
     pub(crate) fn listen(&mut self) {
         self.now = self.node.now();
+        self.compare_with_checkpoint();
         loop {
             while let Some(notice) = self.node.poll_notice() {
                 self.handle_notice(notice);

@@ -5,12 +5,15 @@
 //! | Is one of several | A read of the shared log that began after the request | `cluster::reads` |
 //! | Shares a log that may have lost orders | Every shore has given that log what it knows | `cluster::vouching` |
 //! | Has lost its own records, and has no whole shared log to go by | The word of most boats | `recovery::restore` |
+//! | Is any shore | Its log has the entry that the fleet's newest checkpoint names | `recovery::checkpoints` |
+//! | Stands alone, and has started | A few boats' word that they hold no later checkpoint | `recovery::witnesses` |
 //!
 //! A confirmed order is certain to be only in etcd and at the shore that took it. So once etcd has lost orders, the shores'
 //! word is proof only if every one of them has kept its records. One that has not brings a restore into the log.
 //!
-//! Without proof, shore signs no stage, takes no new release, and marks what it shows. Only the operator can waive the last
-//! two proofs, and no timer can. Lists, judging, rollbacks and revocations never ask for any.
+//! Without proof, shore signs no stage, takes no new release, and marks what it shows. Only the operator can waive any
+//! proof but the first, and no timer can. Lists, judging, rollbacks and revocations never ask for any, unless a
+//! token orders them at a lone shore.
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Ticket};
@@ -41,12 +44,17 @@ impl Shore {
     }
 
     pub(crate) fn waive_proof(&mut self, ticket: Ticket) -> Result<(), Refusal> {
-        self.unproven_past().ok_or(Refusal::NothingToVouchFor)?;
+        if self.overtaken().is_some() {
+            self.enter_restore();
+            self.compare_with_checkpoint();
+        }
+        self.unproven_past().or_else(|| self.awaited_witnesses()).ok_or(Refusal::NothingToVouchFor)?;
+        self.recovery.waive_witnesses();
         self.audit(self.newest_version(), AuditAction::CaughtUp, Some(ticket));
         Ok(())
     }
 
     fn unproven_past(&self) -> Option<Unproven> {
-        self.unproven_restore().or_else(|| self.unmerged_shores())
+        self.unproven_restore().or_else(|| self.unmerged_shores()).or_else(|| self.overtaken())
     }
 }

@@ -72,7 +72,8 @@ impl Shore {
         });
         FleetView {
             track: self.track,
-            recovered: self.recovery.has_met_a_boat,
+            recovered: self.recovery.has_met_a_boat && self.awaited_witnesses().is_none(),
+            no_boat_knows_last_order: !self.are_orders_at_sea(),
             unix_s: self.clock.unix_s(now),
             restored: self.is_behind(),
             may_be_old: self.may_be_old_unasked(now),

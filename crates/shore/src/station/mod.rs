@@ -15,6 +15,7 @@ use driftnet_store::Contents;
 use self::boat::Boat;
 use crate::{
     backhaul,
+    findings::Unproven,
     keys::{Credentials, SigningRequest},
     log::Token,
     orders::{Caller, Order, Refusal, TokenHash},
@@ -138,6 +139,11 @@ impl Station {
     /// Whether any token may be accepted. One of several shores must first have read their log.
     pub fn takes_tokens(&self) -> bool {
         matches!(self, Self::Shore(shore) if shore.knows_of_revocations())
+    }
+
+    /// Why a token may only view, if that is so. The station itself holds back the token's orders and bundles meanwhile.
+    pub fn awaited_witnesses(&self) -> Option<Unproven> {
+        if let Self::Shore(shore) = self { shore.awaited_witnesses() } else { None }
     }
 
     /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.

@@ -19,8 +19,12 @@ pub struct FleetView {
     pub track: TrackName,
     /// When the view was taken, by the clock that dates the audit log.
     pub unix_s: u64,
-    /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
+    /// False after a start, until records have been compared with a boat and enough have answered the roll call. Only
+    /// rollbacks are signed meanwhile.
     pub recovered: bool,
+    /// No boat has said that it holds a checkpoint of the last order, so an old copy of shore could lose that unnoticed.
+    #[serde(default)]
+    pub no_boat_knows_last_order: bool,
     /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
     pub restored: bool,
     /// Why all of this may be old, if it may. Shore then signs no stage and takes no new release.

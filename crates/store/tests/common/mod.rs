@@ -91,6 +91,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::SpareModel(_, result) => result.map(drop),
         Done::ReadVolume(_) => Ok(()),
         Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
+        Done::SaveCheckpoint(_, result) => result,
         Done::Verify(_, result) | Done::VerifyFactory(_, result) | Done::Scrub(_, result) => result.map(drop),
         Done::Offer(_, result)
         | Done::Swap(_, result)

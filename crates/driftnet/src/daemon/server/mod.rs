@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::{BundlePart, CrewsHold};
 use driftnet_release::{ReleaseId, TrackName, Version};
-use driftnet_shore::{Caller, Order, Patience};
+use driftnet_shore::{Caller, Order, Patience, Role};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
@@ -32,7 +32,7 @@ use crate::{
     api::Access,
     commands::backup,
     config::Config,
-    control::{self, About, Reply, Request, Unanswered, wire},
+    control::{self, About, Reply, Request, Unanswered, Who, wire},
     file_list,
     notify::{self, Route},
     panics,
@@ -161,6 +161,14 @@ impl Server {
         stream.set_read_timeout(Some(timers::REQUEST_TIMEOUT))?;
         stream.set_write_timeout(Some(timers::TRANSFER_TIMEOUT))?;
         let call: control::Call = wire::receive(&mut stream, wire::LARGEST_CALL)?;
+        // The protocol loop holds back orders and bundles itself, since it keeps those that are rollbacks.
+        if matches!(call.who, Who::Token(_))
+            && call.request.role() > Some(Role::View)
+            && !matches!(call.request, Request::Order(_) | Request::Submit)
+        {
+            self.access.permit(&call.who, call.request.role())?;
+            self.access.wait_for_witnesses()?;
+        }
         let (caller, track) = (self.access.permit(&call.who, call.request.role())?, call.track);
         let ask = |request| self.ask_about(track, stream, request);
         match call.request {

@@ -125,7 +125,12 @@ impl Bench {
     }
 
     /// Restarts the boat as if the program that had used the folder were the first release, and had left this checkpoint.
-    pub fn upgrade_sampling(self, every: Duration, release: &Release, checkpoint: Checkpoint) -> Self {
+    pub fn upgrade_sampling(
+        self,
+        every: Duration,
+        release: &Release,
+        checkpoint: driftnet_store::Checkpoint,
+    ) -> Self {
         let edit = |contents: &mut Contents| {
             contents.measurements = None;
             contents.checkpoints.insert(release.id(), checkpoint);

@@ -23,8 +23,15 @@ impl Shore {
         let named = recalled.flat_map(|it| {
             it.boats.iter().chain(&it.plan.lots.turns).chain(it.audience.as_ref().map(|it| &it.boats))
         });
-        let mut boats = named.filter_map(|boats| boats.iter().last().map(BoatId)).chain(self.stranger);
+        let boats = named.filter_map(|boats| boats.iter().last().map(BoatId)).chain(self.stranger);
+        let enrolled = self.node.checkpoint().map_or(0, |it| it.last_boat);
+        let mut boats = boats.chain((self.last_boat()..enrolled).map(|before| BoatId(before + 1)));
         boats.any(|boat| self.is_stranger(boat)).then_some(Alert::UnknownBoats)
+    }
+
+    /// The highest number of any boat that this shore knows of.
+    pub(crate) fn last_boat(&self) -> u16 {
+        self.credentials.roster.ever_enrolled(self.node.ledger().trust()).map(|it| it.id.0).max().unwrap_or(0)
     }
 
     fn is_stranger(&self, boat: BoatId) -> bool {

@@ -125,6 +125,15 @@ impl Shore {
     /// Whether this shore has every revocation from before its start.
     pub(crate) fn knows_of_revocations(&self) -> bool {
         self.cluster.as_ref().map_or(self.has_read_its_places(), |it| it.vouching.takes_tokens)
+            && !self.lacks_a_revocation()
+    }
+
+    /// Whether this shore has all of a shared log that is not in doubt, by a read that began after `time`.
+    pub(crate) fn has_whole_log_since(&self, time: Time) -> bool {
+        self.unread_log(time).is_none()
+            && self.unmerged_shores().is_none()
+            && self.is_level_with_log()
+            && !self.node.is_saving()
     }
 
     pub(crate) fn unmerged_shores(&self) -> Option<Unproven> {

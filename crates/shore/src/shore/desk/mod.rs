@@ -1,6 +1,7 @@
 //! Takes the operator's orders. Each waits in `queue`, and is checked in [`Shore::carry_out`] at every try, so the last check
 //! comes just before its signature. `tokens` has the orders about tokens, and `writing` puts each decision in the log.
 
+mod awaiting_boats;
 mod introduced;
 mod queue;
 mod tokens;
@@ -20,7 +21,7 @@ use crate::{
     findings::Verdict,
     log::{AuditAction, Author, Ending},
     orders::{Caller, Order, Plan, Refusal, Shown, Staging, Step, published},
-    timers::STAGE_ORDER_TIMEOUT,
+    timers::{STAGE_ORDER_TIMEOUT, WITNESS_TIMEOUT},
 };
 
 /// The limit on the plans under way, as JSON. A heading repeats them, and must fit in one request to etcd.
@@ -34,6 +35,9 @@ pub(crate) struct Desk {
     /// The tickets under which a new release was handed in.
     pub new_releases: BTreeSet<Ticket>,
     pub queue: Queue,
+    awaiting_boats: Vec<awaiting_boats::Waiting>,
+    /// For each bundle that has waited there: the node's ticket, and the one that its caller was given.
+    pub answer_as: BTreeMap<Ticket, Ticket>,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
     /// Whether the ledger may still lack a stage that no order can overtake any more.
@@ -51,19 +55,25 @@ impl Shore {
         self.outside_key.iter_mut().for_each(|key| key.forget_failed_requests());
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
-        self.enqueue(ticket, track, Some(order));
+        self.enqueue_or_wait(ticket, track, order);
         self.node.review_now(now);
         ticket
     }
 
     pub(crate) fn submit(&mut self, now: Time, part: BundlePart, who: Caller) -> Ticket {
         self.listen();
+        self.node.set_time(now);
+        self.now = now;
+        self.submit_or_wait(part, who)
+    }
+
+    fn submit_now(&mut self, part: BundlePart, who: Caller) -> Ticket {
         let is_new_release = self.is_new_release(&part);
         // One of several shores decides once it has read their log.
         if let (true, None, Err(refusal)) = (is_new_release, &self.cluster, self.check_proof()) {
             return self.node.refuse(refusal.to_string());
         }
-        let ticket = self.node.submit(now, part);
+        let ticket = self.node.submit(self.now, part);
         self.desk.callers.insert(ticket, who);
         self.desk.new_releases.extend(is_new_release.then_some(ticket));
         ticket
@@ -104,10 +114,13 @@ impl Shore {
                 return true;
             }
         }
-        let is_ready = || self.recovery.has_met_a_boat && self.check_proof().is_ok();
-        let is_due = |it: &&Pending| is_ready() || self.now - it.since >= STAGE_ORDER_TIMEOUT;
-        let next = self.waiting_orders().next().filter(is_due).map(|it| it.ticket);
-        next.is_some_and(|ticket| self.serve(ticket))
+        let next = self.waiting_orders().next().map(|it| (it.ticket, self.now - it.since, it.is_stage()));
+        let Some((ticket, waited, is_stage)) = next else { return false };
+        let is_due = match self.recovery.has_met_a_boat && self.check_proof().is_ok() {
+            true => !is_stage || self.seek_echo_for_stage(Author::Operator) || waited >= WITNESS_TIMEOUT,
+            false => waited >= STAGE_ORDER_TIMEOUT,
+        };
+        is_due && self.serve(ticket)
     }
 
     /// A stage that waited for a hung disk must not be signed after its command has given up.
@@ -148,6 +161,9 @@ impl Shore {
             let order = shore.check(ticket)?;
             if shore.desk.queue.get(ticket).signs_a_stage() || shore.desk.new_releases.contains(&ticket) {
                 shore.check_proof()?;
+                // Until shore has met a boat, the stage itself is refused for that.
+                let awaited = shore.awaited_witnesses().filter(|_| shore.recovery.has_met_a_boat);
+                awaited.map_or(Ok(()), |why| Err(Refusal::Unproven(why)))?;
             }
             match order {
                 Some(order) => shore.obey(ticket, order)?,

@@ -3,7 +3,7 @@
 //! | An order that is | At a lone shore waits for | At one of several waits for |
 //! |---|---|---|
 //! | A rollback or a revocation | Nothing | Nothing |
-//! | A stage | Earlier stages, the disk, a first boat and any proof | Earlier stages, and its turn at the shared log |
+//! | A stage | Earlier stages, the disk, any proof and a fresh echo | Earlier stages, and its turn at the shared log |
 //! | The beginning of a rollout | A stage that is being saved | Its turn at the shared log |
 //! | Anything else | Nothing | Its turn at the shared log |
 //!
@@ -35,6 +35,8 @@ pub(crate) struct Pending {
     /// For a promotion: the percent of the stage that was next at that time.
     pub(super) promotes_to: Option<f64>,
     pub(super) awaits_signer: bool,
+    /// A token gave the order, and shore awaits the boats' answers.
+    pub(super) awaits_boats: bool,
     /// The order would widen this version's rollout, which has been paused since the order came.
     pub(super) paused: Option<Version>,
 }
@@ -75,6 +77,7 @@ impl Queue {
             is_begun: false,
             promotes_to: None,
             awaits_signer: false,
+            awaits_boats: false,
             paused: None,
         });
     }
@@ -100,10 +103,10 @@ impl Queue {
         self.0.iter_mut().find(|it| it.ticket == ticket).expect("an order is queued until it is done with")
     }
 
-    /// The orders that the signer does not hold up, oldest first.
+    /// The orders that neither the signer nor the boats hold up, oldest first.
     pub fn ready(&self) -> impl Iterator<Item = &Pending> {
         let stages_wait = self.a_stage_awaits_signer();
-        self.0.iter().filter(move |it| !(it.awaits_signer || stages_wait && it.is_stage()))
+        self.0.iter().filter(move |it| !(it.awaits_signer || it.awaits_boats || stages_wait && it.is_stage()))
     }
 
     /// The orders that the signer held up begin their wait again.

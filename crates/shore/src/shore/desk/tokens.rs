@@ -69,6 +69,7 @@ impl Shore {
     pub(crate) fn check_caller(&self, ticket: Ticket) -> Result<(), Refusal> {
         match self.desk.callers.get(&ticket).and_then(|caller| caller.token.as_ref()) {
             Some(hash) if !self.state.tokens.valid.contains_key(hash) => Err(Refusal::TokenRevoked),
+            Some(hash) if self.state.tokens.valid[hash].is_suspended => Err(Refusal::TokenSuspended),
             _ => Ok(()),
         }
     }

@@ -163,6 +163,7 @@ impl Shore {
             self.cluster.is_some() && !self.state.track(self.track).steering.keeps_pauses;
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| self.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {
+            entry.basis.passes = self.entry_to_pass();
             entry.basis.runners = self.node.ledgers().iter().filter_map(|it| self.missed(it)).collect();
         }
         if let AuditAction::Held { hold, boats, .. } = &entry.action {

@@ -1,12 +1,15 @@
 //! What shore does while it may know less than it once did.
 //!
 //! Shore's disks may be old, so after every start it signs only rollbacks until it has compared records with a boat.
-//! Boats hold no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
+//! Boats hold no orders, only a checkpoint that shows whether any is missing. If one may be, shore pauses the rollout, and the
+//! operator resumes it.
 
 mod bookmark;
+mod checkpoints;
 mod restore;
 mod second_place;
 mod withdrawals;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
@@ -25,6 +28,8 @@ pub(crate) struct Recovery {
     pub has_met_a_boat: bool,
     has_neighbours_since: Option<Time>,
     catching_up: restore::CatchingUp,
+    comparison: checkpoints::Comparison,
+    witnesses: witnesses::Witnesses,
     /// Since when the second place has gone unread.
     unsure_since: Option<Time>,
     /// Some entries may be missing, so the next one must open a term.
@@ -45,6 +50,8 @@ impl Recovery {
             has_met_a_boat: false,
             has_neighbours_since: None,
             catching_up: restore::CatchingUp::default(),
+            comparison: checkpoints::Comparison::default(),
+            witnesses: witnesses::Witnesses::new(contents, stands_alone),
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
@@ -65,6 +72,14 @@ impl Recovery {
         if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
             self.ordered.insert(entry.track);
         }
+        if matches!(entry.action, AuditAction::Staged { .. }) {
+            self.witnesses.note_stage();
+        }
+    }
+
+    /// The operator has vouched for shore, for this run.
+    pub fn waive_witnesses(&mut self) {
+        self.witnesses.waive();
     }
 
     /// Since when the second place may hold a later order for this track than any that is known.

@@ -80,7 +80,9 @@ impl Shore {
             self.recovery.note_no_restore(self.started);
             self.open_term_if_blind();
         }
-        for entry in entries_of_restore(self.clock.unix_s(self.now), self.newest_version(), &paused) {
+        let mut entries = entries_of_restore(self.clock.unix_s(self.now), self.newest_version(), &paused);
+        entries[0].basis.passes = self.entry_to_pass();
+        for entry in entries {
             let note = self.log.note_for(entry);
             self.log.commit(&note);
             self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
@@ -90,6 +92,9 @@ impl Shore {
 
     pub(crate) fn review_recovery(&mut self, has_neighbours: bool, in_doubt: bool) {
         self.review_bookmark();
+        self.review_witnesses(has_neighbours);
+        self.review_checkpoint();
+        self.review_what_awaits_boats();
         if !self.state.branches.awaits_catching_up() {
             self.recovery.review(self.now, has_neighbours, in_doubt);
         } else if self.node.neighbours_in_step() > 0 {

@@ -136,7 +136,7 @@ impl Shore {
         {
             return Ok(false);
         }
-        if !self.knows_its_orders()? {
+        if !self.knows_its_orders()? || !self.seek_echo_for_stage(Author::Shore) {
             return Ok(false);
         }
         let ticket = self.node.ticket();

@@ -1,0 +1,260 @@
+//! The boats hand shore its newest checkpoint back, and shore waits for them after a start.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use driftnet_lab::sim::disk::MemoryDisk;
+use driftnet_node::{
+    BundlePart, Ticket,
+    wire::{Message, RollCall},
+};
+use driftnet_release::{BoatId, Checkpoint, Echo, EntryMark, Epoch, Licence, TrackName};
+use driftnet_shore::*;
+
+use crate::shore_alone::{fleet::*, *};
+
+/// A shore, and the checkpoint that its boats hold.
+struct Harbour {
+    shore: ShoreAlone,
+    aboard: Option<Bytes>,
+}
+
+fn number(signed: &Bytes) -> u64 {
+    Checkpoint::claimed(signed).unwrap().number
+}
+
+fn token() -> Caller {
+    Caller { name: "token ci".into(), token: Some(TokenHash("ci".into())) }
+}
+
+fn stage(percent: f64) -> Order {
+    Order::Stage(Staging {
+        version: NEW,
+        percent,
+        watch: Watch::default(),
+        picks: Picks::default(),
+        named: None,
+    })
+}
+
+impl Harbour {
+    /// Shore has a token, and a rollout that waits at its first gate. Its boats know of both.
+    fn new() -> Self {
+        let mut harbour = Self { shore: ShoreAlone::new(), aboard: None };
+        harbour.meet(3, 5);
+        harbour.order(Order::MakeToken {
+            name: "ci".into(),
+            role: Role::Admin,
+            hash: TokenHash("ci".into()),
+        });
+        harbour.order(Order::Begin(NEW, Plan { stages: vec![25.0, 100.0], gate: true, ..Plan::default() }));
+        harbour
+    }
+
+    /// So many boats are in range for so long.
+    fn meet(&mut self, boats: u16, seconds: u64) {
+        for _ in 0..seconds {
+            self.shore.meet_a_boat();
+            let ashore = self.shore.node.signed_checkpoint().cloned();
+            self.aboard = ashore.into_iter().chain(self.aboard.take()).max_by_key(number);
+            self.aboard.clone().into_iter().for_each(|it| self.shore.receive(Message::Checkpoint(it)));
+            if let Some(call) = self.shore.node.roll_call() {
+                let echoes = (1..=boats).map(|boat| self.echo(boat, call.challenge)).collect();
+                self.shore.receive(Message::RollCall(RollCall { hops: 1, echoes, ..call }));
+            }
+            self.shore.wait(1);
+        }
+    }
+
+    fn echo(&self, boat: u16, challenge: u64) -> Bytes {
+        let licence =
+            Licence { station: BoatId(boat), key: key(boat).public() }.sign(&FLEET.root, &FLEET.trust);
+        let number = self.aboard.as_ref().map_or(0, number);
+        Echo { challenge, epoch: Epoch::FIRST, number, licence }.sign(&key(boat), &FLEET.trust)
+    }
+
+    fn give(&mut self, order: Order, who: Caller) -> Ticket {
+        let now = self.shore.time();
+        let ticket = self.shore.node.order_as(now, TrackName::DEFAULT, order, Some(who));
+        self.shore.carry_out();
+        ticket
+    }
+
+    fn publish(&mut self) -> Ticket {
+        let Published { records, chunks, .. } = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+        let now = self.shore.time();
+        self.shore.node.submit_as(now, BundlePart { records, chunks }, OPERATOR.into())
+    }
+
+    fn answer(&self, ticket: Ticket) -> Option<Result<(), String>> {
+        self.shore.answers.iter().find(|(it, _)| *it == ticket).map(|(_, answer)| answer.clone())
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, ticket: Ticket, hint: &str) {
+        let answer = self.answer(ticket);
+        assert!(matches!(&answer, Some(Err(why)) if why.contains(hint)), "{answer:?}");
+    }
+
+    #[track_caller]
+    fn order(&mut self, order: Order) {
+        let ticket = self.give(order, OPERATOR.into());
+        self.meet(3, 5);
+        assert_eq!(self.answer(ticket), Some(Ok(())));
+    }
+
+    /// Takes an image, gives the order with boats in range, and puts the image back.
+    fn lose(&mut self, order: Order) {
+        let image = self.shore.disk.fork();
+        self.order(order);
+        self.put_back(image);
+    }
+
+    fn put_back(&mut self, image: MemoryDisk) {
+        self.shore.disk = Arc::new(image);
+        self.shore.restart();
+    }
+
+    fn restores(&self) -> usize {
+        self.shore.view().audit.iter().filter(|it| it.action == AuditAction::Restored).count()
+    }
+
+    fn is_paused(&self) -> bool {
+        self.shore.view().rollout.unwrap().paused
+    }
+
+    /// The boats hold a checkpoint that this shore has not signed.
+    fn forge(&mut self, amend: impl FnOnce(&mut Checkpoint)) {
+        let mut checkpoint = self.shore.node.checkpoint().unwrap().clone();
+        checkpoint.number += 1;
+        amend(&mut checkpoint);
+        self.aboard = Some(checkpoint.sign(&FLEET.rollout_key, &FLEET.trust));
+    }
+}
+
+#[test]
+fn an_ordinary_restart_only_delays_a_pipeline_until_three_boats_answer() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let tickets = [harbour.give(Order::Pause(NEW), token()), harbour.publish()];
+    harbour.meet(2, 50);
+    assert_eq!(tickets.map(|it| harbour.answer(it)), [None, None]);
+    harbour.meet(3, 3);
+    assert_eq!(tickets.map(|it| harbour.answer(it)), [Some(Ok(())), Some(Ok(()))]);
+    assert_eq!(harbour.restores(), 0);
+}
+
+#[test]
+fn a_lost_pause_is_made_again_once() {
+    let mut harbour = Harbour::new();
+    harbour.lose(Order::Pause(NEW));
+    assert!(!harbour.is_paused());
+    harbour.meet(1, 2);
+    assert!(harbour.is_paused());
+    harbour.shore.hear(1..=BOATS, |_| {});
+    harbour.order(Order::Resume(NEW));
+    harbour.shore.restart();
+    harbour.meet(3, 5);
+    assert!(!harbour.is_paused() && harbour.restores() == 1);
+}
+
+#[test]
+fn even_if_the_image_has_since_written_more_entries_than_it_lost() {
+    let mut harbour = Harbour::new();
+    harbour.lose(Order::Pause(NEW));
+    assert_eq!(harbour.shore.order(Order::Vouch), Some(Ok(())));
+    (0..5).for_each(|_| assert_eq!(harbour.shore.order(Order::Resume(NEW)), Some(Ok(()))));
+    harbour.meet(1, 2);
+    assert!(harbour.is_paused());
+}
+
+#[test]
+fn a_revoked_token_gives_no_order_before_the_boats_answer_or_after() {
+    let mut harbour = Harbour::new();
+    harbour.lose(Order::RevokeToken("ci".into()));
+    let tickets = [Order::Promote(NEW), Order::Abort(NEW)].map(|order| harbour.give(order, token()));
+    harbour.shore.wait(5);
+    harbour.meet(3, 5);
+    tickets.into_iter().for_each(|it| harbour.assert_refused(it, "suspended"));
+    assert!(harbour.shore.percent() == 25.0 && !harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn with_no_boat_in_range_a_release_needs_the_operators_word() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let ticket = harbour.publish();
+    harbour.shore.wait(61);
+    harbour.assert_refused(ticket, "driftnet vouch");
+    assert_eq!(harbour.shore.order(Order::Vouch), Some(Ok(())));
+    let ticket = harbour.publish();
+    harbour.shore.wait(1);
+    assert_eq!(harbour.answer(ticket), Some(Ok(())));
+}
+
+#[test]
+fn a_local_rollback_waits_for_no_boat_and_no_forged_checkpoint() {
+    let mut harbour = Harbour::new();
+    harbour.forge(|it| {
+        (it.number, it.last_entry) = (u64::MAX, Some(EntryMark { term: u32::MAX, ..EntryMark::default() }))
+    });
+    harbour.meet(3, 5);
+    harbour.shore.restart();
+    let ticket = harbour.give(Order::Abort(NEW), OPERATOR.into());
+    assert!(harbour.answer(ticket) == Some(Ok(())) && harbour.shore.is_rolled_back());
+    assert_eq!(harbour.restores(), 1);
+}
+
+#[test]
+fn a_tokens_rollback_is_kept_and_signed_at_the_first_answer() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let ticket = harbour.give(Order::Abort(NEW), token());
+    harbour.shore.wait(600);
+    harbour.assert_refused(ticket, "signs it when a boat answers");
+    assert!(!harbour.shore.is_rolled_back());
+    harbour.meet(1, 1);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+/// That is all that a shore sees when it is resumed from an image of its memory.
+#[test]
+fn a_running_shore_asks_a_boat_before_each_stage() {
+    let mut harbour = Harbour::new();
+    harbour.forge(|it| it.last_entry.as_mut().unwrap().name ^= 1);
+    let ticket = harbour.give(stage(50.0), OPERATOR.into());
+    harbour.shore.wait(2);
+    assert_eq!(harbour.answer(ticket), None);
+    harbour.meet(3, 40);
+    harbour.assert_refused(ticket, "was restored");
+    assert!(harbour.shore.percent() == 25.0 && harbour.restores() == 1);
+}
+
+#[test]
+fn boats_whose_program_knows_no_checkpoints_answer_by_their_reports() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let ticket = harbour.give(stage(50.0), token());
+    (0..5).for_each(|_| harbour.shore.hear(1..=3, |_| {}));
+    assert_eq!(harbour.answer(ticket), Some(Ok(())));
+}
+
+#[test]
+fn a_roster_that_is_shorter_than_the_checkpoints_bars_the_all_clear() {
+    let mut harbour = Harbour::new();
+    harbour.forge(|it| it.last_boat += 1);
+    harbour.meet(3, 2);
+    harbour.order(Order::Abort(NEW));
+    harbour.shore.restart();
+    assert!(harbour.shore.view().alerts.contains(&Alert::UnknownBoats));
+}
+
+#[test]
+fn shore_says_whether_a_boat_knows_of_its_last_order() {
+    let mut harbour = Harbour::new();
+    assert_eq!(harbour.shore.order(Order::Pause(NEW)), Some(Ok(())));
+    harbour.shore.wait(5);
+    assert!(harbour.shore.view().no_boat_knows_last_order);
+    harbour.meet(1, 1);
+    assert!(!harbour.shore.view().no_boat_knows_last_order);
+}

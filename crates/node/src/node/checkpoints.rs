@@ -1,0 +1,129 @@
+//! Connects the [checkpoints](crate::checkpoints) to the radio, the disks, the backhaul and shore.
+
+use bytes::Bytes;
+use driftnet_base::{Rng, Time};
+use driftnet_release::{BoatId, Checkpoint, Trust};
+use driftnet_store::Contents;
+
+use super::Node;
+use crate::{
+    air::Class,
+    checkpoints::{Copies, Newest, RollCalls, Voice},
+    wire::{self, Message, RollCall},
+};
+
+pub(super) struct Checkpoints {
+    pub newest: Newest,
+    pub copies: Copies,
+    roll_calls: RollCalls,
+    /// How often the boat had found a way to shore, at the last review.
+    reconnections: u32,
+}
+
+impl Checkpoints {
+    pub fn new(now: Time, id: BoatId, trust: &Trust, contents: &Contents, seed: u64) -> Self {
+        let mut rng = Rng::with_seed(!seed);
+        let mut newest = Newest::new(id, trust, rng.fork());
+        contents.shores_checkpoint.iter().flatten().for_each(|signed| _ = newest.take(now, trust, signed));
+        Self { newest, copies: Copies::new(now, contents), roll_calls: RollCalls::new(rng), reconnections: 0 }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.newest.deadline().min(self.roll_calls.deadline())
+    }
+}
+
+impl Node {
+    /// The newest checkpoint that this station has heard or signed, unless a rotation has voided it.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.checkpoints.newest.checkpoint()
+    }
+
+    pub fn signed_checkpoint(&self) -> Option<&Bytes> {
+        self.checkpoints.newest.signed()
+    }
+
+    /// Whether a boat has said that it holds that checkpoint.
+    pub fn is_checkpoint_aboard(&self) -> bool {
+        self.checkpoints.newest.is_aboard()
+    }
+
+    /// Takes a checkpoint that this shore has signed, or that the second place held.
+    pub fn keep_checkpoint(&mut self, signed: &Bytes) {
+        self.checkpoints.newest.take(self.cx.now, self.ledgers.trust(), signed);
+        self.review_checkpoints();
+    }
+
+    /// Takes a checkpoint from a neighbour or a peer.
+    pub fn hear_checkpoint(&mut self, from: BoatId, signed: &Bytes) {
+        if self.checkpoints.newest.hear(&self.cx, self.ledgers.trust(), from, signed) {
+            self.review_at = self.cx.now;
+        }
+    }
+
+    /// Has shore ask until so many boats have said that they hold no later checkpoint than it does by then.
+    pub fn call_the_roll(&mut self, wanted: u8) {
+        self.checkpoints.roll_calls.begin(self.cx.now, wanted);
+    }
+
+    pub fn end_roll_call(&mut self) {
+        self.checkpoints.roll_calls.end();
+    }
+
+    /// The boats that have answered shore's latest call.
+    pub fn echoes(&self) -> impl Iterator<Item = BoatId> {
+        self.checkpoints.roll_calls.echoes()
+    }
+
+    /// What this station has of the latest roll call, for its peers.
+    pub fn roll_call(&self) -> Option<RollCall> {
+        self.checkpoints.roll_calls.latest()
+    }
+
+    /// Takes a roll call from a neighbour or a peer.
+    pub fn hear_roll_call(&mut self, heard: &RollCall) {
+        let (Checkpoints { newest, roll_calls, .. }, trust) = (&mut self.checkpoints, self.ledgers.trust());
+        if !self.cx.id.is_shore() {
+            let voice = Voice { boat: self.cx.id, key: &self.key, licence: &self.licence };
+            roll_calls.hear(self.cx.now, &self.interface, trust, newest, &voice, heard);
+        } else if roll_calls.hear_answer(trust, newest, heard) {
+            self.review_at = self.cx.now;
+        }
+    }
+
+    /// Takes every message from the air.
+    pub(super) fn overhear_for_checkpoints(&mut self, from: BoatId, message: &Message) {
+        match message {
+            Message::Checkpoint(signed) => self.hear_checkpoint(from, signed),
+            Message::RollCall(heard) => self.hear_roll_call(heard),
+            Message::Hello(_) => {
+                return self
+                    .checkpoints
+                    .roll_calls
+                    .note_neighbours(self.cx.now, self.interface.neighbours.count());
+            }
+            _ => return,
+        }
+        let size = wire::size(std::slice::from_ref(message));
+        self.interface.egress.overheard(self.cx.now, Class::Witness, size);
+    }
+
+    pub(super) fn poll_checkpoints(&mut self) {
+        let Checkpoints { newest, roll_calls, .. } = &mut self.checkpoints;
+        newest.poll(&mut self.cx, &mut self.interface);
+        roll_calls.poll(&mut self.cx, &mut self.interface, newest);
+    }
+
+    pub(super) fn review_checkpoints(&mut self) {
+        // A revert has the disk to itself.
+        let may_save = !self.is_reverting();
+        let Checkpoints { newest, copies, reconnections, .. } = &mut self.checkpoints;
+        newest.follow(self.ledgers.trust());
+        if std::mem::replace(reconnections, self.router.reconnections) != self.router.reconnections {
+            newest.speak_soon(self.cx.now);
+        }
+        if let Some(signed) = newest.signed().filter(|_| may_save) {
+            copies.review(self.cx.now, &mut self.out, signed);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! When a lone shore must hear from boats before it acts. One of several has their shared log for that.
+//!
+//! - After a start, a few boats must say that they hold no later checkpoint. This binds only a shore that had a checkpoint at
+//!   its start, and shore signs its first when a boat has answered.
+//! - Each stage needs one more echo, since a shore that is resumed from an image of its memory has had no start.
+//!
+//! A boat whose program knows no checkpoints cannot answer. Its report counts instead, once any other has had time to.
+
+use std::collections::BTreeSet;
+
+use driftnet_base::Time;
+use driftnet_node::MOST_ECHOES;
+use driftnet_release::BoatId;
+use driftnet_store::Contents;
+
+use crate::{
+    findings::Unproven,
+    log::Author,
+    shore::Shore,
+    timers::{ECHO_LIFETIME, ECHO_TIMEOUT},
+};
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// Whether the boats' answers must come before a stage, a release or a token's order.
+    are_needed: bool,
+    /// The boats that have answered since the start, until there are enough.
+    answered: BTreeSet<BoatId>,
+    /// Since when enough boats have answered or reported.
+    reporting_since: Option<Time>,
+    are_enough: bool,
+    is_calling: bool,
+    has_neighbours: bool,
+    /// When shore called the roll for the next stage.
+    called_for_a_stage: Option<Time>,
+}
+
+impl Witnesses {
+    pub fn new(contents: &Contents, stands_alone: bool) -> Self {
+        let are_needed = stands_alone && contents.shores_checkpoint.iter().any(Option::is_some);
+        Self { are_needed, ..Self::default() }
+    }
+
+    /// The operator has vouched for shore.
+    pub fn waive(&mut self) {
+        self.are_needed = false;
+    }
+
+    /// The next stage needs another echo.
+    pub fn note_stage(&mut self) {
+        self.called_for_a_stage = None;
+    }
+}
+
+impl Shore {
+    pub(super) fn review_witnesses(&mut self, has_neighbours: bool) {
+        self.recovery.witnesses.has_neighbours = has_neighbours;
+        if self.cluster.is_some() || self.recovery.witnesses.are_enough {
+            return;
+        }
+        let (boats, needed) = (self.fleet(), self.witnesses_needed());
+        let witnesses = &mut self.recovery.witnesses;
+        if !std::mem::replace(&mut witnesses.is_calling, true) {
+            self.node.call_the_roll(needed as u8);
+        }
+        witnesses.answered.extend(self.node.echoes());
+        let mut heard = witnesses.answered.clone();
+        self.on_each_track(|shore| {
+            heard.extend(boats.iter().filter(|&&it| shore.reports.since_start(it).is_some()).take(needed));
+        });
+        let (now, witnesses) = (self.now, &mut self.recovery.witnesses);
+        witnesses.reporting_since = witnesses.reporting_since.or((heard.len() >= needed).then_some(now));
+        let has_waited = witnesses.reporting_since.is_some_and(|since| now - since >= ECHO_TIMEOUT);
+        // Until a first boat has answered, the call goes on for the sake of one that is upgraded later.
+        witnesses.are_needed &= !has_waited;
+        witnesses.are_enough =
+            witnesses.answered.len() >= needed || has_waited && !witnesses.answered.is_empty();
+        if witnesses.are_enough && witnesses.called_for_a_stage.is_none() {
+            self.node.end_roll_call();
+        }
+    }
+
+    fn fleet(&self) -> Vec<BoatId> {
+        let trust = self.node.ledger().trust();
+        self.credentials
+            .roster
+            .ever_enrolled(trust)
+            .map(|it| it.id)
+            .filter(|&it| !trust.is_revoked(it))
+            .collect()
+    }
+
+    /// Three boats, or half of a smaller fleet.
+    fn witnesses_needed(&self) -> usize {
+        self.fleet().len().div_ceil(2).min(MOST_ECHOES.into())
+    }
+
+    /// Why shore takes no stage, release or token's order yet.
+    pub(crate) fn awaited_witnesses(&self) -> Option<Unproven> {
+        let Witnesses { are_needed, are_enough, answered, .. } = &self.recovery.witnesses;
+        let unanswered =
+            || Unproven::Unanswered { answered: answered.len(), needed: self.witnesses_needed() };
+        let overtaken = self.overtaken().filter(|_| self.cluster.is_none());
+        overtaken.or_else(|| (*are_needed && !are_enough).then(unanswered))
+    }
+
+    /// A rollback that a token has ordered waits only for this.
+    pub(crate) fn has_a_first_witness(&self) -> bool {
+        let Witnesses { answered, .. } = &self.recovery.witnesses;
+        self.awaited_witnesses().is_none() || !answered.is_empty() && self.overtaken().is_none()
+    }
+
+    /// Whether the boats have had their chance to hand back a later checkpoint, and some boat would keep a new one.
+    pub(super) fn has_heard_the_fleet(&self) -> bool {
+        self.awaited_witnesses().is_none() && !self.recovery.witnesses.answered.is_empty()
+    }
+
+    /// Whether a stage may be signed now. If not, the boats are being asked, and a review follows their answer.
+    pub(crate) fn seek_echo_for_stage(&mut self, by: Author) -> bool {
+        if self.awaited_witnesses().is_some() {
+            return false;
+        }
+        if self.cluster.is_some() || self.node.checkpoint().is_none() {
+            return true;
+        }
+        let (now, needed, witnesses) = (self.now, self.witnesses_needed(), &mut self.recovery.witnesses);
+        // With no boat in range, a stage of the operator's is for an export. One of shore's own could undo a pause.
+        if !witnesses.has_neighbours {
+            return by == Author::Operator;
+        }
+        match witnesses.called_for_a_stage.filter(|&at| now - at < ECHO_LIFETIME) {
+            Some(at) => self.node.echoes().next().is_some() || now - at >= ECHO_TIMEOUT,
+            None => {
+                witnesses.called_for_a_stage = Some(now);
+                self.node.call_the_roll(if witnesses.are_enough { 1 } else { needed as u8 });
+                false
+            }
+        }
+    }
+}
