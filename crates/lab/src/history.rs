@@ -58,6 +58,11 @@ pub enum Happening {
         #[serde(default, skip_serializing_if = "Not::not")]
         step_back: bool,
     },
+    /// The operator has ordered a pause. It is in force from its entry in the audit log.
+    #[serde(rename = "pause-rollout")]
+    PauseRollout {
+        version: Version,
+    },
     /// Said by shore, once it is synced; and so is a rollback that shore decided on.
     Stage {
         version: Version,
@@ -310,6 +315,7 @@ impl Happening {
             | Self::SteppedBack { version, .. }
             | Self::Audit { version, .. }
             | Self::Running { version, .. }
+            | Self::PauseRollout { version }
             | Self::HeardRollback { version }
             | Self::Delivered { version }
             | Self::Activated { version }

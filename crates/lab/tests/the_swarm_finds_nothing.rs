@@ -69,6 +69,16 @@ fn after_a_long_history_and_behind_a_gateway() {
 }
 
 #[test]
+fn when_an_old_image_of_shore_is_put_back() {
+    let seeds = swarm::IMAGES.start..swarm::IMAGES.start + 60;
+    let drawn = swarm::drawn(seeds.clone()).unwrap();
+    for (heading, what) in [("fleets", "tracks"), ("fleets", "several shores"), ("events", "hold")] {
+        assert!(drawn.count(heading, what) >= 10, "{what}:\n{drawn}");
+    }
+    play(seeds);
+}
+
+#[test]
 fn with_tracks_shores_and_weather_mixed() {
     let seeds = swarm::MIXED..swarm::MIXED + 60;
     let drawn = swarm::drawn(seeds.clone()).unwrap();

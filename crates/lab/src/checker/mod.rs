@@ -6,6 +6,7 @@ mod disk;
 mod fallback;
 mod integrity;
 mod log;
+mod pauses;
 mod rollback;
 mod second;
 mod staging;
@@ -54,7 +55,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
 
 fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
     let Logs { boats, signed } = Logs::new(history);
-    let mut violations = Vec::new();
+    let mut violations = pauses::check(track, history);
     for (&boat, log) in &boats {
         let breaches = [
             integrity::check(log, &signed),

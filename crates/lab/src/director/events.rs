@@ -184,6 +184,11 @@ impl Director<'_> {
                 );
                 return Ok(());
             }
+            Action::PauseRollout { version, .. } => {
+                let given = self.give(index, fleet)?;
+                self.record(now, given.via, Happening::PauseRollout { version });
+                return fleet.pause_rollout(given, version);
+            }
             Action::ResumeRollout { version, .. } => {
                 let given = self.give(index, fleet)?;
                 return fleet.resume_rollout(given, version);

@@ -80,6 +80,8 @@ pub trait Fleet {
     /// Orders shore to walk these stages by itself.
     fn rollout(&mut self, given: Given, version: Version, plan: Plan) -> Result<()>;
 
+    fn pause_rollout(&mut self, given: Given, version: Version) -> Result<()>;
+
     fn resume_rollout(&mut self, given: Given, version: Version) -> Result<()>;
 
     /// How the orders that were accepted above have ended since the last call, and when.

@@ -145,11 +145,14 @@ fn tells_of(entry: &Entry, order: &Action) -> bool {
     let version = match (&entry.action, order) {
         (AuditAction::Published { .. }, Action::Publish(release)) => release.version,
         (AuditAction::Began(_), Action::Rollout { version, .. })
+        | (AuditAction::Paused, Action::PauseRollout { version, .. })
         | (AuditAction::Resumed, Action::ResumeRollout { version, .. }) => *version,
         (
             AuditAction::Staged { percent: signed, by: Author::Operator },
             Action::Stage { version, percent, .. },
         ) if signed == percent => *version,
+        // A restore pauses every rollout.
+        (AuditAction::Restored, Action::PauseRollout { .. }) => return true,
         (AuditAction::Held { .. }, Action::Hold { .. })
         | (AuditAction::AskedForLogs { .. }, Action::Logs { .. }) => return true,
         _ => return false,

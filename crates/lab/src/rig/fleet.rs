@@ -236,6 +236,10 @@ impl Fleet for Processes<'_> {
             .follow(given, self.operator.rollout(given.via, self.scenario.track_of(version), version, &plan)?)
     }
 
+    fn pause_rollout(&mut self, given: Given, version: Version) -> Result<()> {
+        self.orders.follow(given, self.operator.pause(given.via, self.scenario.track_of(version), version)?)
+    }
+
     /// An operator first waits until `status` has no warning that it may be old.
     fn resume_rollout(&mut self, given: Given, version: Version) -> Result<()> {
         let deadline = self.clock.now() + RECOVERY_TIMEOUT;

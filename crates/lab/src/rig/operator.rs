@@ -307,6 +307,10 @@ impl<'a> Operator<'a> {
         self.order(via, line + &track.flag(), plan.watch.step_back)
     }
 
+    pub fn pause(&self, via: Station, track: TrackName, version: Version) -> Result<Child> {
+        self.order(via, format!("rollout {version} pause{}", track.flag()), false)
+    }
+
     pub fn resume(&self, via: Station, track: TrackName, version: Version) -> Result<Child> {
         self.order(via, format!("rollout {version} resume{}", track.flag()), false)
     }

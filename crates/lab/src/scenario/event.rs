@@ -55,6 +55,12 @@ pub enum Action {
         #[serde(default)]
         may_be_refused: bool,
     },
+    PauseRollout {
+        version: Version,
+        via: Option<Boats>,
+        #[serde(default)]
+        may_be_refused: bool,
+    },
     ResumeRollout {
         version: Version,
         via: Option<Boats>,
@@ -251,6 +257,7 @@ impl Action {
         match self {
             Self::Publish(Publish { via, may_be_refused, .. })
             | Self::Rollout { via, may_be_refused, .. }
+            | Self::PauseRollout { via, may_be_refused, .. }
             | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
             Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
@@ -263,6 +270,7 @@ impl Action {
         match self {
             Self::Publish(_)
             | Self::Rollout { .. }
+            | Self::PauseRollout { .. }
             | Self::ResumeRollout { .. }
             | Self::Stage { .. }
             | Self::Rollback { .. }

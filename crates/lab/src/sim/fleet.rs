@@ -309,6 +309,12 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn pause_rollout(&mut self, given: Given, version: u32) -> Result<()> {
+        let order = Errand::Order(self.world.track_of(version), Order::Pause(Version(version)));
+        self.disturb(given.via).0.errands.add(order, Some(given));
+        Ok(())
+    }
+
     fn resume_rollout(&mut self, given: Given, version: u32) -> Result<()> {
         let order = Errand::Order(self.world.track_of(version), Order::Resume(Version(version)));
         self.disturb(given.via).0.errands.add(order, Some(given));

@@ -7,6 +7,7 @@ mod drawn;
 mod exceptions;
 mod fleet;
 mod history;
+mod images;
 mod shores;
 mod story;
 mod tracks;
@@ -50,6 +51,8 @@ pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const MIXED: u64 = 3_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
+/// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
+pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -132,6 +135,8 @@ impl Draw {
         let mixes_in = |part, one_in| seed >= MIXED && dice(seed, part, 1).random_ratio(1, one_in);
         let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
             shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
+        } else if IMAGES.contains(&seed) {
+            images::tell(&mut fleet, dice(seed, "swarm's images", 0))
         } else if LONG.contains(&seed) {
             history::tell(&mut fleet, dice(seed, "swarm's history", 0))
         } else {
@@ -144,7 +149,10 @@ impl Draw {
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
-        if TRACKS.contains(&seed) || mixes_in("swarm's tracks", 3) {
+        if TRACKS.contains(&seed)
+            || IMAGES.contains(&seed) && seed.is_multiple_of(2)
+            || mixes_in("swarm's tracks", 3)
+        {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
         }
         if mixes_in("swarm's weather", 2) {

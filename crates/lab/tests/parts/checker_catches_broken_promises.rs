@@ -36,6 +36,21 @@ const NONE: [u8; 0] = [];
 const ROLLED_BACK: &str = "1 a running 2; 1 a activated 2; 9 shore rollback 2; 10 a heard_rollback 2";
 
 #[test]
+fn widening_a_paused_version_breaks_promise_4() {
+    let broken = |actions: &[&str]| {
+        let pause = r#"{"t":1,"boat":"shore","event":"pause-rollout","version":2}"#;
+        let audit = |it| format!(r#"{{"t":2,"boat":"shore","event":"audit","version":2,"action":{it}}}"#);
+        let lines = Vec::from_iter(actions.iter().map(audit)).join("\n");
+        let violations = checker::check(&history::read(&format!("{START}{pause}\n{lines}")).unwrap());
+        Vec::from_iter(violations.iter().map(|it| it.promise))
+    };
+    let (paused, widened) = (r#""paused""#, r#"{"staged":{"percent":100,"by":"shore"}}"#);
+    assert_eq!(broken(&[paused, widened]), [4]);
+    assert_eq!(broken(&[widened, paused, widened]), NONE);
+    assert_eq!(broken(&[paused, r#""resumed""#, widened]), NONE);
+}
+
+#[test]
 fn wrong_bytes_break_promise_1() {
     assert_eq!(broken("1 a running 2"), NONE);
     assert_eq!(broken("1 a running 2 forged"), [1]);
