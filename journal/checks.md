@@ -897,3 +897,33 @@ The first five were played on 4f1f0bd4, and the rest on 5cde088a. The computer's
 | 9808, 9810 | `disks`, `forgetting` | **No verdict.** The check's tap ended with an error on a frame in which it read an empty message. We do not know whether the frame or the tap was wrong. |
 
 The swarm's seeds 4100000000 to 4100001499 all passed, on the same program as the first five, some by its stated exceptions.
+
+## The untraced runs, played again on cores of their own
+
+These are the six seeds above that failed or gave no verdict, on the released program of 0.3.0. Three ran at once on eight cores that no
+compiler used. The relay was at most 0.5 s late, but for 3.6 s in run 9810. A seed fixes the dice and not the timing, and the first records
+were not kept, so these runs show causes and cannot prove what happened then.
+
+| Run | Kind | Result |
+|---|---|---|
+| 9704, 9808 | `starts`, `disks` | All kept |
+| 9701, 9807 | `keys`, `by-hand` | **Broken:** 9 and 7 needless stops |
+| 9705 | `by-hand` | **Broken:** 2 needless stops, and 2 boats went below their last good version |
+| 9810 | `forgetting` | **Broken:** 1 needless stop, and shore twice named one sound boat as unhealthy |
+
+**The empty message was the tap's fault.** It knew only kind 0 of a symbol's body, and read the floor's kind 2 as a list of messages. So it
+also never checked those symbols' bytes. It now does, and `test_tap.py` ends on the old tap with an empty message, as runs 9808 and 9810 did.
+
+**No island ran a rolled-back version late,** and shore always answered. The first run 9807 was at a load of 400 to 1,000, and its relay's delay was not noted.
+
+**All 19 needless stops were of a detector that was already off.** We read five boats' histories, and they are alike. The boat hears the rollback of
+a version newer than its fallback, and is killed before it has confirmed a load. It cannot know that its detector lacks that version, so after 20 s its
+deputy stops it. The check excuses that first stop, which is the one that costs a sound model. Nothing notes that `stop` has succeeded, so each further
+deputy and the next start repeat it, and the check counts those. This is the cause that [entry 247](247-needless-stops.md) found, and its best next step
+still stands.
+
+**Both boats that went back had every model corrupted at once,** just as the version that they ran was rolled back. Each mended version 1 first, since it is the base
+of version 3, and loaded it at once. One had version 3 again 0.1 s later, and returned to it after 41 s and a restart. The other took 13 s. The check would have
+had them wait with no model.
+
+We did not trace the boat of run 9810. It had been paused, and the relay was late.
