@@ -9,11 +9,18 @@ groups:
         annotations:
           summary: Shore does not answer, so nothing would recall a sick release.
       - alert: DriftnetShoreHearsNoBoat
-        expr: driftnet_boats_in_range{job="driftnet-shore"} == 0
+        # One of several shores may have no boats of its own, and get its reports from the others.
+        expr: >-
+          driftnet_boats_in_range{job="driftnet-shore"} + driftnet_gateways == 0
+          unless (
+            max_over_time(driftnet_boats_in_range[7d]) + max_over_time(driftnet_gateways[7d]) == 0
+            and driftnet_shores_reachable > 1
+            and on (job) (driftnet_boats_in_range + driftnet_gateways > 0)
+          )
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: Shore has no boat in range. Run `driftnet doctor` there.
+          summary: Shore has no boat in range, and no gateway. Run `driftnet doctor` there.
       # The next stage ends shore's own alert, perhaps before any scrape has seen it.
       - alert: DriftnetRecalled
         expr: sum without (reason) (driftnet_alerts{reason="recalled"}) > 0 or delta(driftnet_last_recall_timestamp_seconds[10m]) > 0

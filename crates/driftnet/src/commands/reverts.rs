@@ -13,7 +13,7 @@ use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
 use super::timers;
-use crate::control::Client;
+use crate::{control::Client, status::no_model};
 
 #[derive(Serialize)]
 pub struct Reverts {
@@ -25,6 +25,9 @@ pub struct Reverts {
     /// The live versions that were made from the rolled-back one, directly or through others, or are the same model.
     /// Oldest first.
     built_on_it: Vec<Descendant>,
+    /// Set if boats can be left with no model.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<&'static str>,
 }
 
 #[derive(Serialize)]
@@ -47,9 +50,8 @@ impl Reverts {
     /// Call before the rollback, since boats near shore revert at once.
     pub fn foresee(version: Version, ledger: &Ledger, station: &Client) -> Self {
         // A rollback must not fail or wait for want of these counts.
-        let fleet =
-            station.with_timeout(timers::REVERT_COUNT_TIMEOUT).status().ok().and_then(|status| status.fleet);
-        let fleet = fleet.as_ref();
+        let status = station.with_timeout(timers::REVERT_COUNT_TIMEOUT).status().ok();
+        let fleet = status.as_ref().and_then(|status| status.fleet.as_ref());
         let model = ledger.release(version).map(|release| release.model);
         let is_built_on_it = |release: &&Release| {
             let mut lineage = iter::successors(Some(*release), |it| ledger.base_of(it));
@@ -66,6 +68,7 @@ impl Reverts {
             rolled_back: version,
             boats: fleet.map(|fleet| Boats::count(fleet, version)),
             built_on_it,
+            warning: status.as_ref().and_then(|it| no_model::warning(&it.status.releases, version)),
         }
     }
 }
@@ -109,6 +112,7 @@ impl Display for Reverts {
         if let Some(Boats { may_revert: more @ 1.., .. }) = self.boats {
             write!(f, " Boats that may run it without having said so, and would revert: {more}.")?;
         }
+        self.warning.iter().try_for_each(|warning| write!(f, " {warning}"))?;
         self.built_on_it.iter().try_for_each(|Descendant { version, running }| {
             let boats = running.map(|boats| format!(" Boats that run it: {boats}.")).unwrap_or_default();
             write!(

@@ -6,6 +6,7 @@
 //! A notification is sent at least once. One that was on its way when shore died is sent again, with the same `id`.
 
 mod chat;
+mod doubts;
 mod memory;
 mod queue;
 mod route;

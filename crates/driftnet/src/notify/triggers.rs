@@ -12,7 +12,7 @@ use driftnet_release::{BoatId, TrackName, Version, Waiting};
 use driftnet_shore::{Alert, AuditAction, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Notification, chat, id_of, timers};
+use super::{Kind, Notification, chat, doubts, id_of, timers};
 use crate::status::{
     held_back,
     news::{self, News},
@@ -161,8 +161,9 @@ impl Triggers {
             count(&names, name(entry)) > count(self.seen.as_deref().unwrap_or_default(), name(entry))
                 && !(skips_history && entry.unix_s <= self.unix_s)
         };
-        let mut found: Vec<_> =
-            fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
+        let entries = fleet.audit.iter().enumerate();
+        let news = entries.filter(|(at, it)| is_new(it) && !doubts::is_repeat(it, &fleet.audit[..*at]));
+        let mut found: Vec<_> = news.filter_map(|(_, it)| of_entry(it, fleet, releases)).collect();
         self.seen = Some(names);
         self.awaits_shared_log &= fleet.shores.iter().any(|shore| shore.log_error.is_some());
         self.note_unreverted(&unreverted::all(fleet, releases), unix_s);
@@ -386,6 +387,7 @@ mod tests {
             delivery: None,
             boats,
             history: Default::default(),
+            unlogged_rollbacks: Vec::new(),
             audit,
         }
     }
@@ -406,23 +408,52 @@ mod tests {
         );
     }
 
+    fn judged(verdict: Verdict, alert: bool) -> AuditAction {
+        let finding = Finding {
+            verdict,
+            alert,
+            reason: format!("{verdict:?}"),
+            cause: None,
+            stage: None,
+            shortfalls: Vec::new(),
+            epoch: None,
+            comparison: None,
+            evidence: Evidence::default(),
+        };
+        AuditAction::Judged { percent: 3.0, finding: Box::new(finding) }
+    }
+
+    #[test]
+    fn one_doubt_is_told_once_and_again_only_if_it_turns_into_an_accusation() {
+        let doubt = |doubt, alert| judged(Verdict::NotEnoughEvidence(doubt), alert);
+        let staged = |by| AuditAction::Staged { percent: 5.0, by };
+        let story = [
+            (doubt(Doubt::Absent, true), 1),
+            (doubt(Doubt::Inconclusive, true), 0),
+            (doubt(Doubt::Suspect, true), 1),
+            (doubt(Doubt::Absent, true), 0),
+            (staged(Author::Shore), 0),
+            (doubt(Doubt::Soaking, false), 0),
+            (doubt(Doubt::Suspect, true), 0),
+            (judged(Verdict::Healthy, false), 0),
+            (doubt(Doubt::Suspect, true), 1),
+            (staged(Author::Operator), 0),
+            (doubt(Doubt::Suspect, true), 1),
+        ];
+        let (mut log, mut triggers) = (Vec::new(), Triggers::since(0));
+        for (action, told) in story {
+            log.push(action);
+            assert_eq!(
+                triggers.look(&fleet(log.clone(), &[]), &[], Instant::now(), 200).len(),
+                told,
+                "{log:?}"
+            );
+        }
+    }
+
     #[test]
     fn each_entry_that_matters_is_told_once_and_history_is_not() {
-        let judged = |alert| {
-            let verdict = Verdict::NotEnoughEvidence(Doubt::Suspect);
-            let finding = Finding {
-                verdict,
-                alert,
-                reason: String::new(),
-                cause: None,
-                stage: None,
-                shortfalls: Vec::new(),
-                epoch: None,
-                comparison: None,
-                evidence: Evidence::default(),
-            };
-            AuditAction::Judged { percent: 3.0, finding: Box::new(finding) }
-        };
+        let judged = |alert| judged(Verdict::NotEnoughEvidence(Doubt::Suspect), alert);
         let actions = vec![
             AuditAction::Ended(Ending::Complete),
             judged(false),

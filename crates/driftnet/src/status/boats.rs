@@ -37,6 +37,8 @@ pub struct Boat<'a> {
     /// The verdict waits for its report.
     pub awaited: bool,
     pub running: Option<Version>,
+    /// That version stands for no model.
+    pub without_model: bool,
     /// How much of the newest release it holds. `None` if it has not said.
     pub held_percent: Option<u8>,
     pub score: Option<Score>,
@@ -75,7 +77,9 @@ impl<'a> Boat<'a> {
             state if state.running == Some(newest) => Some(100),
             state => (state.newest == newest).then_some(state.held_percent),
         });
-        let state = words::state(view);
+        let running = report.and_then(|report| report.state.running);
+        let without_model = facts.is_no_model(running);
+        let state = words::state(view, without_model);
         Self {
             view,
             id: view.id,
@@ -96,7 +100,8 @@ impl<'a> Boat<'a> {
             unhealthy: view.unhealthy,
             unreverted: false,
             awaited: judgement.is_some_and(|it| it.awaited.contains(&view.id)),
-            running: report.and_then(|report| report.state.running),
+            running,
+            without_model,
             held_percent,
             score: report.and_then(|report| report.health.score),
             hops: report.map(|report| report.hops),
@@ -112,11 +117,18 @@ impl<'a> Boat<'a> {
             _ if self.silent => Tone::Silent,
             _ if self.heard_s_ago.is_none() => Tone::Unheard,
             _ if self.unhealthy => Tone::Trouble,
+            _ if self.running == Some(subject) && self.without_model => Tone::Warning,
             _ if self.running == Some(subject) => Tone::Newest,
             Some(100..) => Tone::Holding,
             Some(1..) => Tone::Fetching,
             _ => Tone::Older,
         }
+    }
+
+    /// The other version that the boat is unhealthy for: one that it could not load, or has stepped back from.
+    pub fn harmed_by_another(&self) -> Option<Version> {
+        let report = self.view.report.as_ref().filter(|it| self.unhealthy && !it.health.is_low)?;
+        report.accused().filter(|&version| Some(version) != self.running)
     }
 
     fn keywords(&self) -> String {
@@ -132,7 +144,7 @@ impl<'a> Boat<'a> {
     }
 }
 
-/// The boats that last said that they run each version.
+/// The boats that last said that they are on each version.
 pub fn by_version<'b, 'a>(boats: &'b [Boat<'a>]) -> BTreeMap<Version, Vec<&'b Boat<'a>>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for boat in boats {
@@ -146,12 +158,14 @@ pub fn totals(boats: &[Boat], subject: Version) -> Vec<Count> {
         let boats = boats.iter().filter(|boat| test(boat)).count();
         Count { tone: (boats > 0).then_some(tone), boats, text: text.into() }
     };
-    let running = by_version(boats).into_iter().rev().map(|(version, boats)| Count {
+    let with_model = by_version(boats).into_iter().rev().filter(|(_, boats)| !boats[0].without_model);
+    let running = with_model.map(|(version, boats)| Count {
         tone: (version == subject).then_some(Tone::Newest),
         boats: boats.len(),
         text: format!("run version {version}"),
     });
     let rare = [
+        count(Tone::Warning, "stopped, with no model", |boat| boat.without_model),
         count(Tone::Warning, "not heard yet", |boat| boat.heard_s_ago.is_none() && !boat.silent),
         count(Tone::Trouble, "not reverted", |boat| boat.unreverted),
     ];
@@ -168,6 +182,7 @@ pub fn legend(boats: &[Boat], subject: Version) -> Vec<Count> {
         (Tone::Holding, format!("holding version {subject}")),
         (Tone::Fetching, "fetching".into()),
         (Tone::Older, "on another version".into()),
+        (Tone::Warning, "stopped, with no model".into()),
         (Tone::Trouble, "unhealthy or not reverted".into()),
         (Tone::Silent, "out of contact".into()),
         (Tone::Unheard, "not heard yet".into()),

@@ -95,9 +95,10 @@ impl Display for Boats<'_> {
 impl Display for AuditLog<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:20}  VERSION  ENTRY", "TIME")?;
-        for entry @ Entry { unix_s, version, .. } in &self.0 {
+        for entry @ Entry { unix_s, .. } in &self.0 {
             let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(LAST_DATE_S.min(*unix_s)));
-            write!(f, "\n{time}  {:7}  {}", version.0, words::on_track(entry.track, &words::entry(entry)))?;
+            let version = or_dash(words::version_of(entry));
+            write!(f, "\n{time}  {version:>7}  {}", words::on_track(entry.track, &words::entry(entry)))?;
         }
         Ok(())
     }

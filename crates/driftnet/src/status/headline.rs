@@ -101,7 +101,11 @@ impl<'a> Headline<'a> {
         let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
         let most_run_it =
             2 * reports.filter(|it| it.state.running == Some(version)).count() > fleet.boats.len();
-        let title = if most_run_it && is_fallback(facts, version) { "Back on version" } else { "Version" };
+        let title = match version {
+            _ if facts.is_no_model(Some(version)) => "No model".into(),
+            _ if most_run_it && is_fallback(facts, version) => format!("Back on version {version}"),
+            _ => format!("Version {version}"),
+        };
         let mut percents = fleet.rollout_of(version).map(|it| it.plan.stages.clone()).unwrap_or_default();
         percents.push(release.staged_percent);
         percents.retain(|&percent| percent > 0.0 && version != Version::FACTORY);
@@ -115,7 +119,7 @@ impl<'a> Headline<'a> {
         };
         Self {
             version,
-            title: format!("{title} {version}"),
+            title,
             description: &release.description,
             tone,
             word,
@@ -131,8 +135,10 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
     let verdict = judgement.map(|it| words::sentence(&it.summary)).unwrap_or_default();
     let publish = format!("No boat runs it until: driftnet rollout {version}{}", fleet.track.flag());
     let first = format!("To release a newer one: driftnet publish{}", fleet.track.flag());
+    let no_model = "This track has no factory model, so a boat that has no other version stops its detector.";
     let waits = release.staged_percent < 100.0 && rollout.is_none_or(|rollout| rollout.plan.gate);
     let (tone, word, detail) = match judgement.map(|it| it.state) {
+        _ if facts.is_no_model(Some(version)) => (Tone::Warning, "Detectors stopped", no_model),
         _ if version == Version::FACTORY => (Tone::Newest, "Factory model", &*first),
         Some(State::Sick) => (Tone::Trouble, "Sick", &*verdict),
         Some(State::NeedsOperator) => (Tone::Trouble, "Needs you", &*verdict),

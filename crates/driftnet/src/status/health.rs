@@ -1,5 +1,7 @@
 //! The fleet's health now, by each boat's latest report. What shore saw before a recall belongs to that recall.
 
+use std::collections::BTreeSet;
+
 use driftnet_release::{Score, Version};
 use driftnet_shore::TrialView;
 use serde::Serialize;
@@ -23,6 +25,7 @@ pub struct Health {
 #[derive(Serialize)]
 struct Group {
     version: Version,
+    title: String,
     tone: Tone,
     /// The medians of the boats' scores, now and before the first stage.
     score: Option<Score>,
@@ -38,6 +41,7 @@ impl Health {
         };
         let lists = [
             list("Unhealthy", |boat| boat.unhealthy),
+            list("Out of contact", |boat| boat.silent),
             list("Waiting for", |boat| boat.awaited),
             list("Stepped back", |boat| {
                 boat.view.report.as_ref().is_some_and(|it| it.health.stepped_back.is_some())
@@ -68,15 +72,30 @@ fn left_out(trial: &TrialView, boats: &[Boat]) -> Option<String> {
 
 impl Group {
     fn new(version: Version, boats: &[&Boat]) -> Self {
-        let unhealthy = boats.iter().filter(|boat| boat.unhealthy).count();
+        let count = |test: fn(&Boat) -> bool| boats.iter().filter(|boat| test(boat)).count();
+        let (unhealthy, silent) = (count(|boat| boat.unhealthy), count(|boat| boat.silent));
+        let others = Vec::from_iter(boats.iter().filter_map(|boat| boat.harmed_by_another()));
+        let culprits = words::names(BTreeSet::from_iter(&others).iter().map(ToString::to_string));
+        let cause = match others.len() {
+            0 => String::new(),
+            all if all == unhealthy => format!(" because of version {culprits}"),
+            some => format!(" ({some} because of version {culprits})"),
+        };
+        let away = if silent > 0 { format!(", {silent} out of contact") } else { String::new() };
+        let without_model = boats[0].without_model;
         let oldest_s = boats.iter().filter_map(|boat| boat.heard_s_ago).max().unwrap_or(0);
         Self {
             version,
-            tone: if unhealthy > 0 { Tone::Trouble } else { Tone::Newest },
+            title: if without_model { "With no model".into() } else { format!("On version {version}") },
+            tone: match unhealthy - others.len() {
+                0 if without_model || silent == boats.len() => Tone::Warning,
+                0 => Tone::Newest,
+                _ => Tone::Trouble,
+            },
             score: median(boats.iter().filter_map(|boat| boat.score)),
             baseline: median(boats.iter().filter_map(|boat| boat.view.baseline)),
             text: format!(
-                "{unhealthy} of {} unhealthy; oldest report {} old",
+                "{unhealthy} of {} unhealthy{cause}{away}; oldest report {} old",
                 boats.len(),
                 words::span(oldest_s)
             ),

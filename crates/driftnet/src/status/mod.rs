@@ -9,6 +9,7 @@ mod health;
 pub mod held_back;
 mod instructions;
 pub mod news;
+pub mod no_model;
 mod offers;
 mod overview;
 mod recall;
@@ -74,6 +75,9 @@ impl fmt::Display for StationStatus {
         write!(f, "{}", words::on_track(status.track, ""))?;
         match status.running {
             _ if status.id.is_shore() => writeln!(f, "The shore station.")?,
+            running if !self.unconfirmed && no_model::is_meant_by(&status.releases, running) => {
+                writeln!(f, "Boat {name} (number {}) {}.", status.id, no_model::STATE)?
+            }
             Some(version) if self.unconfirmed => writeln!(
                 f,
                 "Boat {name} (number {}) should run version {version}, but that is {}.",
@@ -158,6 +162,7 @@ fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
         }
         ReleaseStatus { damaged: true, .. } => "damaged on disk; being repaired",
         ReleaseStatus { failed: true, .. } => "the detector refused it",
+        _ if no_model::is_meant_by(&station.releases, Some(release.version)) => "no model",
         _ if station.running == Some(release.version) => "running",
         _ if station.only_relays && release.held_bytes == release.delta_bytes => "only relayed",
         ReleaseStatus { version: Version::FACTORY, built: false, .. } => "factory model; not here yet",

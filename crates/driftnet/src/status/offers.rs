@@ -11,7 +11,9 @@ use serde::Serialize;
 
 use super::{
     headline::is_fallback,
+    no_model,
     overview::{Facts, Tone},
+    recall::is_any_fallback,
     words,
 };
 
@@ -22,6 +24,8 @@ pub struct Offer {
     tone: Option<Tone>,
     question: String,
     consequence: String,
+    /// What is easily overlooked, and is set apart.
+    warning: Option<&'static str>,
     order: Order,
 }
 
@@ -47,6 +51,7 @@ fn pause(version: Version) -> Offer {
         tone: None,
         question: format!("Pause the rollout of version {version}?"),
         consequence: "Shore signs no more stages. It still rolls the version back if it is sick.".into(),
+        warning: None,
         order: Order::Pause(version),
     }
 }
@@ -66,6 +71,7 @@ fn resume(rollout: &Rollout, staged: f64, next: Option<f64>) -> Offer {
         tone: None,
         question: format!("Resume the rollout of version {}?", rollout.version),
         consequence,
+        warning: None,
         order: Order::Resume(rollout.version),
     }
 }
@@ -82,6 +88,7 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
         tone: None,
         question: format!("Promote version {version} to {percent}%?"),
         consequence: format!("{boats} may then run it, whatever the verdict. Just now that is: {summary}."),
+        warning: None,
         order: Order::PromoteAsShown(Shown { version, percent, verdict }),
     }
 }
@@ -92,7 +99,9 @@ fn rollbacks(facts: &Facts, subject: Version, is_current: bool) -> Vec<Offer> {
     let on_trial = facts.fleet.trial.as_ref().map(|trial| trial.version);
     let judged = on_trial.filter(|_| facts.judgement.as_ref().is_some_and(|it| it.is_trouble()));
     let mut red: BTreeSet<_> = facts.fleet.alerts.iter().filter_map(suspect).chain(judged).collect();
-    if red.is_empty() && is_current && !is_fallback(facts, subject) {
+    let is_on_its_way = facts.fleet.rollout_of(subject).is_some()
+        || !is_fallback(facts, subject) && !is_any_fallback(facts.fleet, facts.releases, subject);
+    if red.is_empty() && is_current && is_on_its_way {
         red.insert(subject);
     }
     let running = || facts.fleet.boats.iter().filter_map(|boat| boat.report.as_ref()?.state.running);
@@ -109,11 +118,12 @@ fn rollbacks(facts: &Facts, subject: Version, is_current: bool) -> Vec<Offer> {
             tone: red.contains(&version).then_some(Tone::Trouble),
             question: format!("Roll back version {version}, for good?"),
             consequence: format!(
-                "{}{}Each boat that runs version {version} returns to its last good version as it hears of this. \
+                "{}{}Each boat that runs version {version} leaves it for its last good version, if it has one, as it hears of this. \
                  Boats on other versions stay on them. It cannot be undone.",
                 if is_current { "" } else { "What this shore shows may be old. " },
                 recalled.unwrap_or_default(),
             ),
+            warning: no_model::warning(facts.releases, version),
             order: Order::Abort(version),
         }
     };

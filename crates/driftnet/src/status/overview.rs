@@ -11,11 +11,11 @@ use super::{
     boats::{self, Boat, Count},
     headline::{self, Headline},
     health::Health,
+    no_model,
     offers::{self, Offer},
     recall::Recall,
     unreverted::{self, Unreverted},
     verdict::Judgement,
-    words,
 };
 
 #[derive(Serialize)]
@@ -82,6 +82,10 @@ impl<'a> Facts<'a> {
         self.live().find(|release| release.version == version)
     }
 
+    pub fn is_no_model(&self, version: Option<Version>) -> bool {
+        no_model::is_meant_by(self.releases, version)
+    }
+
     pub fn newest(&self) -> Version {
         self.live().next().map_or(Version::FACTORY, |release| release.version)
     }
@@ -105,7 +109,7 @@ impl<'a> Overview<'a> {
         let verdict = (fleet.trial.as_ref().zip(facts.judgement.as_ref()))
             .map(|(trial, it)| format!("Version {} at {}%: {}.", trial.version, trial.percent, it.summary));
         Self {
-            alerts: fleet.alerts.iter().map(words::alert).collect(),
+            alerts: fleet.alerts.iter().map(|it| Recall::beside(facts.recall.as_ref(), it)).collect(),
             caveats: caveats(fleet),
             may_be_old: fleet.may_be_old.is_some(),
             shores: super::shores::lines(fleet),

@@ -41,8 +41,8 @@ fn rollback_of(fleet: &FleetView, version: Version) -> Option<&PastRollback> {
 /// The versions that are rolled back or withdrawn.
 fn forbidden(fleet: &FleetView, releases: &[ReleaseStatus]) -> BTreeSet<Version> {
     let logged = fleet.history.rollbacks.iter().map(|it| it.entry.version);
-    let is_live = |version| releases.iter().any(|it| it.version == version && !it.rolled_back);
-    logged.chain(releases.iter().map(|it| it.version)).filter(|&version| !is_live(version)).collect()
+    let live = BTreeSet::from_iter(releases.iter().filter(|it| !it.rolled_back).map(|it| it.version));
+    logged.chain(releases.iter().map(|it| it.version)).filter(|version| !live.contains(version)).collect()
 }
 
 impl Recall {
@@ -60,10 +60,10 @@ impl Recall {
 
     /// A signed rollback comes by radio too, so it can be far ahead of the log.
     fn unlogged(fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Self> {
-        let is_awaited = |version| fleet.may_be_old.is_some() || fleet.rollout_of(version).is_some();
         let newest = releases.iter().take_while(|it| it.rolled_back || it.staged_percent == 0.0);
         let mut versions = newest.filter(|it| it.rolled_back).map(|it| it.version);
-        let version = versions.find(|&it| is_awaited(it) && rollback_of(fleet, it).is_none())?;
+        let version = versions.find(|it| fleet.unlogged_rollbacks.contains(it))?;
+        // Its stages may be on their way too.
         Some(Self::bare(fleet, version, true))
     }
 
@@ -73,7 +73,7 @@ impl Recall {
         let age = words::span(fleet.unix_s.saturating_sub(entry.unix_s));
         Some(Self {
             unix_s: Some(entry.unix_s),
-            why: why(entry, verdict.as_ref().and_then(|it| Logged::of(&it.action))),
+            why: why(entry, verdict.as_ref().and_then(|it| Logged::of(&it.action)), *reached),
             scores: verdict::series(&entry.scores),
             outcome: format!("That was {age} ago. {}", bare.outcome),
             staged_since: staged_since.iter().copied().collect(),
@@ -88,7 +88,7 @@ impl Recall {
             0 if fleet.alerts.contains(&Alert::UnknownBoats) => {
                 "Shore cannot tell what the boats that it does not know run"
             }
-            0 if was_staged => "Each boat of its stages has since said that it runs another version",
+            0 if was_staged => "Each boat of its stages has since said that it does not run it",
             0 => "Shore knows of no stage of it",
             _ => "Not every boat has answered",
         };
@@ -113,22 +113,48 @@ impl Recall {
         }
     }
 
+    /// An alert in words. One about an earlier recall names this one too, so that it is not taken for the latest.
+    pub fn beside(latest: Option<&Self>, alert: &Alert) -> String {
+        match (latest, alert) {
+            (Some(Self { version, .. }), Alert::Recalled(earlier)) if version != earlier => format!(
+                "ALERT: version {version} is rolled back, and before that {}. {}",
+                words::trouble(alert),
+                words::remedy(alert)
+            ),
+            _ => words::alert(alert),
+        }
+    }
+
     /// Whether the rollback may have sent boats back to this version. One that was staged since is on its way forward.
     pub fn falls_back_to(&self, version: Version) -> bool {
         self.was_staged && version < self.version && !self.staged_since.contains(&version)
     }
 }
 
-fn why(rollback: &Entry, judged: Option<Logged>) -> String {
+/// Whether any rollback may have sent boats back to this version, and not only the latest.
+pub fn is_any_fallback(fleet: &FleetView, releases: &[ReleaseStatus], version: Version) -> bool {
+    let sent_back = |&newer: &Version| match rollback_of(fleet, newer) {
+        Some(it) => it.reached > 0.0 && !it.staged_since.contains(&version),
+        None => releases.iter().any(|it| it.version == newer && it.staged_percent > 0.0),
+    };
+    forbidden(fleet, releases).range(version..).any(sent_back)
+}
+
+fn why(rollback: &Entry, judged: Option<Logged>, reached: f64) -> String {
     let by_shore = rollback.action == AuditAction::RolledBack { by: Author::Shore };
+    let is_wider = reached > judged.as_ref().map_or(0.0, |it| it.percent);
+    let stage = if is_wider { format!(" It had been staged to {reached}%.") } else { String::new() };
     match judged {
         Some(Logged { percent, symptoms: Some(symptoms), .. }) if by_shore => {
             format!("Shore rolled it back at {percent}%, because {symptoms}")
         }
         Some(Logged { percent, summary, .. }) => {
-            format!("It was {}. Shore's last verdict, at {percent}%, was: {summary}.", words::entry(rollback))
+            format!(
+                "It was {}.{stage} Shore's last verdict, at {percent}%, was: {summary}.",
+                words::entry(rollback)
+            )
         }
-        None => format!("It was {}. Shore had not judged it.", words::entry(rollback)),
+        None => format!("It was {}.{stage} This shore has no verdict on it.", words::entry(rollback)),
     }
 }
 

@@ -1,7 +1,7 @@
 //! What is said of a fleet's shores and gateways.
 
 use driftnet_release::Version;
-use driftnet_shore::{FleetView, ShoreView, Trouble};
+use driftnet_shore::{FleetView, ShoreView, Trouble, Unproven};
 
 use super::words;
 
@@ -10,18 +10,24 @@ pub fn lines(fleet: &FleetView) -> Vec<String> {
     let gateways = Some(&fleet.gateways).filter(|names| !names.is_empty());
     let gateways =
         gateways.map(|names| format!("Gateways: {}.", words::names(names.iter().map(String::as_str))));
-    fleet.shores.iter().map(line).chain(gateways).collect()
+    fleet.shores.iter().map(|shore| line(shore, fleet)).chain(gateways).collect()
 }
 
-fn line(shore: &ShoreView) -> String {
+fn line(shore: &ShoreView, fleet: &FleetView) -> String {
     let name = if shore.name == "shore" { "The first shore".into() } else { format!("Shore {}", shore.name) };
     let name = name + if shore.is_here { " (this one)" } else { "" };
     if let Some(seconds) = shore.unreachable_s {
         return format!("{name} has been out of reach for {}.", words::span(seconds));
     }
-    let state = match (&shore.log_error, shore.trouble) {
+    // A question finds that this shore is cut off before its lease runs out.
+    let unread = match &fleet.may_be_old {
+        Some(Unproven::CutOff { why }) if shore.is_here => Some(why),
+        _ => None,
+    };
+    let state = match (shore.log_error.as_ref().or(unread), shore.trouble) {
         (Some(why), _) => format!("{} ({why})", trouble(Trouble::NoMajority)),
         (None, Some(it)) => trouble(it).into(),
+        (None, None) if shore.lacks_majority => trouble(Trouble::NoMajority).into(),
         (None, None) => if shore.leads { "leads" } else { "follows" }.into(),
     };
     let newest = shore.holds.first().map_or("no release".into(), |version| format!("version {version}"));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use driftnet_release::{TrackName, Waiting};
 use serde::Serialize;
 
-use super::{Overview, StationStatus, overview::Tone, words};
+use super::{Overview, Recall, StationStatus, no_model, overview::Tone, words};
 
 /// One track's status in full, and each other track's in a line.
 pub struct WithTracks<'a> {
@@ -57,6 +57,7 @@ impl TrackSummary {
         let name = status.track;
         let Some((fleet, overview)) = fleet.as_ref().zip(overview) else {
             let text = match status.running {
+                running if no_model::is_meant_by(&status.releases, running) => no_model::STATE.into(),
                 Some(version) => format!("runs version {version}"),
                 None if status.only_relays && status.stop.is_none() => words::ONLY_RELAYS.into(),
                 None => words::unconfirmed(status.stop).into(),
@@ -66,7 +67,8 @@ impl TrackSummary {
         let headline = &overview.headline;
         let running = overview.boats.iter().filter(|boat| boat.running == Some(headline.version)).count();
         let alerts = fleet.alerts.iter().filter(|alert| alert.is_about_a_track());
-        let mut troubles: Vec<_> = alerts.map(|alert| words::sentence(&words::alert(alert))).collect();
+        let mut troubles: Vec<_> =
+            alerts.map(|alert| words::sentence(&Recall::beside(overview.recall.as_ref(), alert))).collect();
         troubles.extend(overview.unreverted.iter().map(|group| group.text.clone()));
         let (idle, unsure): (Vec<_>, Vec<_>) = fleet
             .boats
@@ -79,7 +81,11 @@ impl TrackSummary {
         let tone = if troubles.is_empty() { headline.tone } else { Tone::Trouble };
         let (version, word, boats) =
             (headline.version, headline.word.to_lowercase(), words::boats(fleet.boats.len()));
-        troubles.insert(0, format!("Version {version} ({word}) runs on {running} of {boats}."));
+        let standing = match no_model::is_meant_by(&status.releases, Some(version)) {
+            true => format!("No model, so the detector is stopped on {running} of {boats}."),
+            false => format!("Version {version} ({word}) runs on {running} of {boats}."),
+        };
+        troubles.insert(0, standing);
         Self { name, tone, text: troubles.join(" ") }
     }
 }

@@ -1,6 +1,6 @@
 //! How the operator is told of the boats that may still run a rolled-back version. Shore has decided which they are.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Version};
@@ -16,12 +16,15 @@ pub struct Unreverted {
     pub text: String,
 }
 
+/// Each boat is listed once: under the latest recall if it may run that version, and otherwise under the newest.
 pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
     let latest = Recall::latest(fleet, releases).map(|recall| recall.version);
-    let older = BTreeSet::from_iter(fleet.boats.iter().flat_map(BoatView::unreverted_from)).into_iter().rev();
-    let mut listed = BTreeSet::new();
-    let group = |version| {
-        let boats: Vec<_> = boats(fleet, version).filter(|boat| listed.insert(boat.id)).collect();
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for boat in &fleet.boats {
+        let first = boat.unreverted_from().map(|version| (Some(version) == latest, version)).max();
+        first.into_iter().for_each(|rank| groups.entry(rank).or_default().push(boat));
+    }
+    let group = |((_, version), boats): (_, Vec<&BoatView>)| {
         let names = words::names(boats.iter().map(|boat| format!("{} ({})", boat.name, last_word(boat))));
         let text = format!(
             "{} not reverted from version {version}, as far as shore knows: {names}.",
@@ -30,13 +33,9 @@ pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
                 many => format!("{many} boats have"),
             }
         );
-        (!boats.is_empty()).then(|| Unreverted {
-            version,
-            boats: boats.iter().map(|it| it.id).collect(),
-            text,
-        })
+        Unreverted { version, boats: boats.iter().map(|it| it.id).collect(), text }
     };
-    latest.into_iter().chain(older).filter_map(group).collect()
+    groups.into_iter().rev().map(group).collect()
 }
 
 pub fn boats(fleet: &FleetView, version: Version) -> impl Iterator<Item = &BoatView> {

@@ -109,22 +109,24 @@ fn grounds(finding: &Finding) -> String {
         (_, None) => String::new(),
     };
     // The medians of all the staged boats would hide the fall of a few, which a recall's own figures show.
-    let shown =
-        |it: Group| group(if finding.verdict == Verdict::Sick { Group { score: None, ..it } } else { it });
-    let others = (evidence.others.boats > 0).then(|| shown(evidence.others));
+    let shown = |it: Group, silent| {
+        group(if finding.verdict == Verdict::Sick { Group { score: None, ..it } } else { it }, silent)
+    };
+    let others = (evidence.others.boats > 0).then(|| shown(evidence.others, 0));
     format!(
         "{why}Staged: {}. Others: {}. Soaked: {} of {}.",
-        shown(evidence.staged),
+        shown(evidence.staged, evidence.out_of_contact),
         others.as_deref().unwrap_or("none to compare with"),
         evidence.soaked,
         evidence.included
     )
 }
 
-fn group(Group { boats, unhealthy, score, baseline }: Group) -> String {
+fn group(Group { boats, unhealthy, score, baseline }: Group, silent: usize) -> String {
+    let away = if silent > 0 { format!(", {silent} out of contact") } else { String::new() };
     let now = score.map(|score| format!(", score {score}"));
     let before = score.and(baseline).map(|baseline| format!(" (was {baseline})"));
-    format!("{unhealthy} of {boats} unhealthy{}{}", now.unwrap_or_default(), before.unwrap_or_default())
+    format!("{unhealthy} of {boats} unhealthy{away}{}{}", now.unwrap_or_default(), before.unwrap_or_default())
 }
 
 /// Why shore recalled a version, to follow "because ".

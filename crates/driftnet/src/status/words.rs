@@ -7,7 +7,7 @@ use driftnet_release::{Label, State, TrackName, Version, Waiting, escape_bidi};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding, forecast::Range};
 use humantime::format_duration;
 
-use super::verdict::Judgement;
+use super::{no_model, verdict::Judgement};
 
 /// A list names this many boats, and counts the rest.
 const NAMES_SHOWN: usize = 10;
@@ -29,6 +29,39 @@ pub fn on_track(track: TrackName, text: &str) -> String {
 pub fn entry(entry: &Entry) -> String {
     let who = entry.who.as_ref().map(|who| format!(" ({})", escape_bidi(who)));
     super::held_back::with_action(entry) + &who.unwrap_or_default()
+}
+
+/// The version that an entry is about. Any other entry is stored with whichever version was then the newest.
+pub fn version_of(entry: &Entry) -> Option<Version> {
+    use {Alert::*, AuditAction::*};
+    match &entry.action {
+        Published { .. }
+        | Delivered { .. }
+        | Began(_)
+        | Paused
+        | Resumed
+        | Ended(_)
+        | Staged { .. }
+        | TookIn(_)
+        | CannotSign(_)
+        | Retried { .. }
+        | Judged { .. }
+        | PastVerdict(_)
+        | RolledBack { .. }
+        | Withdrawn { .. } => Some(entry.version),
+        Alerted(alert) | Cleared(alert) => match *alert {
+            Recalled(it)
+            | Twins(it)
+            | StageVoided(it)
+            | BytesLost(it)
+            | OlderInDoubt(it)
+            | Stuck(it)
+            | UnrecordedRollback(it)
+            | CannotRecall(it) => Some(it),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 pub fn action(action: &AuditAction) -> String {
@@ -112,7 +145,11 @@ pub fn action(action: &AuditAction) -> String {
 }
 
 pub fn alert(alert: &Alert) -> String {
-    let remedy = match alert {
+    format!("ALERT: {}. {}", trouble(alert), remedy(alert))
+}
+
+pub(super) fn remedy(alert: &Alert) -> &'static str {
+    match alert {
         Alert::Recalled(_) => "The audit log says why. Staging a newer version ends this alert",
         Alert::StageVoided(_) => "Stage it again, or roll it back",
         Alert::BytesLost(_) => {
@@ -142,11 +179,10 @@ pub fn alert(alert: &Alert) -> String {
         Alert::UnknownBoats => {
             "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
         }
-    };
-    format!("ALERT: {}. {remedy}", trouble(alert))
+    }
 }
 
-fn trouble(alert: &Alert) -> String {
+pub(super) fn trouble(alert: &Alert) -> String {
     match alert {
         Alert::Recalled(version) => format!("version {version} was recalled"),
         Alert::StageVoided(version) => format!(
@@ -184,7 +220,7 @@ pub fn verdict(finding: &Finding) -> String {
     Judgement::of(finding).summary
 }
 
-pub fn state(boat: &BoatView) -> String {
+pub fn state(boat: &BoatView, is_without_model: bool) -> String {
     let report = match (boat.no_fallback, &boat.report) {
         (Some(Waiting::Stopped), _) => return unconfirmed(Some(Stop::Confirmed)).into(),
         (Some(_), _) => return unconfirmed(Some(Stop::Failed)).into(),
@@ -208,7 +244,11 @@ pub fn state(boat: &BoatView) -> String {
         Some(Waiting::StopFailed) => return unconfirmed(Some(Stop::Failed)).into(),
     };
     let health = if boat.unhealthy { ", unhealthy" } else { "" };
-    let runs = running.map_or(unconfirmed(None).into(), |version| format!("runs {version}"));
+    let runs = match running {
+        _ if is_without_model => no_model::STATE.into(),
+        Some(version) => format!("runs {version}"),
+        None => unconfirmed(None).into(),
+    };
     let is_unconfirmed = running.is_some() && report.diagnosis.no_activate;
     let caveat = if is_unconfirmed { format!("; {NO_ACTIVATE}") } else { String::new() };
     format!("{runs}{next}{health}{caveat}")

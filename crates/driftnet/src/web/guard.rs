@@ -80,10 +80,7 @@ pub async fn guard(State((door, access)): State<(Door, Access)>, request: Reques
 
 async fn admit(door: Door, access: &Access, mut request: Request, next: Next) -> Result<Response, HttpError> {
     check_site(door, request.headers())?;
-    if request.headers().contains_key(AUTHORIZATION) && !matches!(door, Door::Plain(None)) {
-        access.wait_until_ready().await;
-    }
-    let who = identify(door, access, request.headers())?;
+    let who = identify(door, access, request.headers()).await?;
     if let (Some(Who::Token(hash)), Some(ShownToken(shown))) = (&who, request.extensions().get()) {
         shown.get_or_init(|| hash.clone());
     }
@@ -110,7 +107,7 @@ fn check_site(door: Door, headers: &HeaderMap) -> Result<(), HttpError> {
 }
 
 /// Returns `None` if the request has no token, and an error if it has a wrong one.
-fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<Who>, HttpError> {
+async fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<Who>, HttpError> {
     let credentials = header(headers, AUTHORIZATION).and_then(|value| value.split_once(' '));
     let Some((_, shown)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
         return Ok(None);
@@ -121,12 +118,18 @@ fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<W
             let name = headers.get(OPERATOR).map(|name| String::from_utf8_lossy(name.as_bytes()));
             Ok(Some(Who::Dashboard(name.unwrap_or_default().into())))
         }
-        _ if !access.is_ready() => Err(HttpError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "shore is still starting, or has not reached etcd or its second place since",
-        )),
         _ => {
             let hash = shown.parse::<TokenSecret>().map_err(|_| Denied::UnknownToken)?.hash();
+            // The page asks again every second, and must say meanwhile why it shows nothing.
+            if header(headers, "prefer") != Some("wait=0") {
+                access.wait_until_ready().await;
+            }
+            if !access.is_ready() {
+                return Err(HttpError::new(
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "shore is still starting, or has not reached etcd or its second place since",
+                ));
+            }
             access.token(&hash)?;
             Ok(Some(Who::Token(hash)))
         }

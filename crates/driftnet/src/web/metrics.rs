@@ -157,6 +157,8 @@ fn boats(out: &mut Metrics, fleet: &FleetView, boats: &[Boat]) {
         "Boats that are stopped, or have long confirmed no version",
         unknown as u64,
     );
+    let without_model = boats.iter().filter(|boat| boat.without_model).count();
+    out.gauge("fleet_without_model", "Boats on a version 1 that stands for no model", without_model as u64);
     let unreverted = boats.iter().filter(|boat| boat.unreverted).count();
     out.gauge("fleet_unreverted", "Boats that may still run a rolled-back version", unreverted as u64);
     let refusing = states().filter(|state| state.refused.is_some()).count();

@@ -32,7 +32,7 @@ struct Picture<'a> {
 #[derive(Serialize)]
 struct Line {
     unix_s: u64,
-    version: Version,
+    version: Option<Version>,
     label: Option<String>,
     text: String,
     who: Option<String>,
@@ -74,10 +74,11 @@ impl Line {
         let action = crate::status::held_back::with_action(entry);
         let (first, detail) =
             action.split_once(". ").map_or((&*action, None), |(first, rest)| (first, Some(rest)));
+        let version = words::version_of(entry);
         Self {
             unix_s: entry.unix_s,
-            version: entry.version,
-            label: words::label(releases, entry.version),
+            version,
+            label: version.and_then(|version| words::label(releases, version)),
             text: first.into(),
             who: entry.who.as_deref().map(escape_bidi),
             detail: detail.map(String::from),

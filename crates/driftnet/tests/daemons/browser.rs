@@ -36,8 +36,14 @@ fn home_that_trusts_shore(harbour: &Harbour) -> PathBuf {
 impl<'a> Browser<'a> {
     /// Opens the address that `driftnet dashboard` prints.
     pub fn open(harbour: &'a Harbour) -> Option<Self> {
-        let page = Self::open_at(harbour, harbour.at_shore("dashboard").trim())?;
-        page.wait_for("#link", "Live");
+        Self::open_on(harbour, "shore", "Live")
+    }
+
+    /// Opens one shore's dashboard, and waits until it says this of its link.
+    pub fn open_on(harbour: &'a Harbour, shore: &str, link: &str) -> Option<Self> {
+        let page =
+            Self::open_at(harbour, harbour.ok(&format!("dashboard --config {shore}/driftnet.toml")).trim())?;
+        page.wait_for("#link", link);
         page.run("document.querySelector('#operator').value = 'tester'");
         Some(page)
     }
@@ -96,6 +102,24 @@ impl<'a> Browser<'a> {
             format!("[...document.querySelectorAll({buttons:?})].find((it) => it.innerText === {name:?})");
         let press = format!("((it) => (it?.click(), Boolean(it)))({button})");
         self.harbour.wait_until(&format!("there is a button {name}"), || self.run(&press) == true);
+    }
+
+    /// Rests the mouse on the middle of the first of these, and returns where that is.
+    pub fn point_at(&self, selector: &str) -> [f64; 2] {
+        let middle = "((it) => [it.x + it.width / 2, it.y + it.height / 2])";
+        let place =
+            self.run(&format!("{middle}(document.querySelector({selector:?}).getBoundingClientRect())"));
+        let [x, y] = serde_json::from_value(place).unwrap();
+        self.call("Input.dispatchMouseEvent", json!({ "type": "mouseMoved", "x": x, "y": y }));
+        [x, y]
+    }
+
+    /// Unlike `press`, this hits whatever is there.
+    pub fn click_at(&self, [x, y]: [f64; 2]) {
+        for kind in ["mousePressed", "mouseReleased"] {
+            let click = json!({ "type": kind, "x": x, "y": y, "button": "left", "clickCount": 1 });
+            self.call("Input.dispatchMouseEvent", click);
+        }
     }
 
     /// Clicks a link, and waits for the page that it leads to.

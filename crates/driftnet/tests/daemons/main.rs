@@ -48,6 +48,7 @@ mod last_words_are_kept;
 mod later_formats_are_ignored;
 mod named_metrics_decide_a_rollout;
 mod no_build_waits_for_parity;
+mod no_button_changes_its_meaning;
 mod nothing_waits_for_what_is_gone;
 mod old_data_opens_whole;
 mod one_fault_leaves_a_boat_its_model;

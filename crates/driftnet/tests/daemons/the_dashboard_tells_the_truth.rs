@@ -152,16 +152,18 @@ fn a_large_fleets_totals_are_fetched_more_often_than_its_rows() {
     page.wait_for("#audit", "v3");
 }
 
-#[test]
-fn a_staged_boat_that_falls_silent_is_called_silent() {
-    let boats = ["auk", "brant", "coot"];
-    let mut harbour = Harbour::new(&boats);
-    let all = ["shore", "auk", "brant", "coot"];
-    for station in all {
+/// Every station hears every other. A boat refuses a release if its folder has a file `refuses`.
+fn all_in_range(boats: &[&str]) -> Harbour {
+    let mut harbour = Harbour::new(boats);
+    let all = [&["shore"], boats].concat();
+    for &station in &all {
         let others = all.iter().filter(|it| **it != station).map(|it| harbour.address(it).to_string());
         let (own, others) = (harbour.address(station), Vec::from_iter(others));
-        let detector =
-            if station == "shore" { "" } else { "[detector]\nhealth = 'echo 0.95'\nhealth_every = '1s'" };
+        let detector = if station == "shore" {
+            ""
+        } else {
+            "[detector]\ncheck = 'test ! -e refuses'\nhealth = 'echo 0.95'\nhealth_every = '1s'"
+        };
         harbour.configure_radio(
             station,
             &format!("kind = 'links'\nbind = '{own}'\nneighbours = {others:?}\n{detector}"),
@@ -170,6 +172,12 @@ fn a_staged_boat_that_falls_silent_is_called_silent() {
     harbour.start_all();
     // A boat misses only a neighbour that it has heard for ten seconds.
     thread::sleep(Duration::from_secs(25));
+    harbour
+}
+
+#[test]
+fn a_staged_boat_that_falls_silent_is_called_silent() {
+    let harbour = all_in_range(&["auk", "brant", "coot"]);
     harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 30,100 --soak 30s --gate --pin coot");
     let Some(page) = Browser::open(&harbour) else { return };
@@ -177,7 +185,7 @@ fn a_staged_boat_that_falls_silent_is_called_silent() {
     harbour.signal("coot", Signal::TERM);
     // No boat counts as lost any sooner.
     thread::sleep(Duration::from_secs(120));
-    page.wait_for("#health", "Staged: 1 of 1");
+    page.wait_for("#health", "Staged: 0 of 1 unhealthy, 1 out of contact");
     assert!(page.text("#totals").contains("0 unhealthy"), "{}", page.text("#boats"));
     page.wait_for("#troubles", "coot silent for");
     assert!(page.text("#totals").contains("1 out of contact") && !page.text("tbody").contains("unhealthy"));
@@ -190,4 +198,98 @@ fn an_unknown_track_is_not_blamed_on_shore() {
     let Some(page) = Browser::open_at(&harbour, &link) else { return };
     page.wait_for("#link", "sonar");
     assert!(page.text("#orders").contains("sonar") && !page.text("body").contains("does not answer"));
+}
+
+#[test]
+fn a_stopped_boat_and_one_that_cannot_load_are_told_apart_everywhere() {
+    let harbour = all_in_range(&["auk", "brant", "coot", "diver", "eider"]);
+    harbour.signal("coot", Signal::TERM);
+    fs::write(harbour.path("brant/refuses"), "").unwrap();
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 40,100 --soak 10s --gate --pin coot --pin brant");
+    let Some(page) = Browser::open(&harbour) else { return };
+    page.wait_for("#troubles code", "check");
+    // No boat counts as lost any sooner.
+    let quiet_s = || harbour.status("shore")["fleet"]["boats"][2]["quiet_s"].as_u64().unwrap();
+    harbour.wait_until("coot has long been quiet", || quiet_s() >= 100);
+    page.wait_for("#totals", "1 out of contact");
+    page.wait_for("#headline", "1 is unhealthy and 1 is out of contact");
+    let health = page.text("#health");
+    let facts = [
+        "1 of 5 unhealthy because of version 2, 1 out of contact",
+        "Unhealthy: brant.",
+        "Out of contact: coot.",
+        "Staged: 1 of 2 unhealthy, 1 out of contact",
+    ];
+    assert!(facts.iter().all(|fact| health.contains(fact)), "{health}");
+    assert_eq!(page.run("document.querySelectorAll('#health .bar.trouble').length"), 0);
+    assert!(page.text("#totals").contains("1 unhealthy"));
+    for text in [page.text("body"), harbour.at_shore("status")] {
+        assert!(text.contains(facts[3]) && !text.contains("2 boats have got worse"), "{text}");
+    }
+    assert!(!page.text("body").contains('`'));
+}
+
+#[test]
+fn a_track_with_no_factory_model_says_that_its_detectors_stop() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[tracks.sorter]\nactivate = 'true'\nstop = 'true'");
+    harbour.start_all();
+    harbour.ok("new-track sorter --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --track sorter");
+    harbour.at_shore("stage 2 --percent 100 --track sorter");
+    let Some(page) = Browser::open_at(&harbour, harbour.at_shore("dashboard --track sorter").trim()) else {
+        return;
+    };
+    page.wait_for("#totals", "1 run version 2");
+    page.press("#orders button", "Roll back 2");
+    let warning = "each boat that runs this version stops its detector";
+    assert!(page.text("dialog").contains(warning), "{}", page.text("dialog"));
+    page.type_into("#operator", "tester");
+    page.press("dialog button", "Roll back 2");
+    page.wait_for("#totals", "1 stopped, with no model");
+    page.wait_for("#legend", "1 stopped, with no model");
+    assert_eq!(page.text("#headline .pill.warning"), "Detectors stopped");
+    assert!(
+        page.text("tbody").contains("its detector is stopped")
+            && !page.text("#totals").contains("run version")
+    );
+    for line in ["status --track sorter --config shore/driftnet.toml", "status --config auk/driftnet.toml"] {
+        assert!(harbour.ok(line).contains("no model, so its detector is stopped"), "{line}");
+    }
+    assert!(harbour.at_shore("status").contains("No model, so the detector is stopped on 1 of 1 boat"));
+    assert!(harbour.at_shore("rollback 2 --track sorter").contains(warning));
+}
+
+#[test]
+fn an_entry_names_a_version_only_if_it_is_about_one() {
+    let harbour = Harbour::running(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.publish(2);
+    harbour.at_shore("token create ana --role view");
+    harbour.ok("new-track sorter --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    page.wait_for("#audit", "sorter");
+    let (shown, printed) = (page.text("#audit li div"), harbour.at_shore("status --audit"));
+    assert!(shown.contains("v2 Published") && shown.contains(",View token ana made"), "{shown}");
+    assert!(printed.contains(" 2  published") && printed.contains(" -  view token ana made"), "{printed}");
+    assert!(!shown.split("sorter").next().unwrap().contains("v2"), "{shown}");
+}
+
+#[test]
+fn an_alert_about_an_earlier_recall_names_the_latest_too() {
+    let harbour = Harbour::running(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    page.wait_for("#notices", "ALERT: version 2 was recalled");
+    harbour.publish(3);
+    harbour.at_shore("rollback 3");
+    page.wait_for("#recall", "Version 3");
+    assert!(
+        page.text("#notices").contains("version 3 is rolled back, and before that version 2 was recalled")
+    );
 }

@@ -63,6 +63,15 @@ impl ThreeShores {
         });
     }
 
+    /// Returns once the first shore knows that it is cut off, and the second takes orders again.
+    pub fn isolate_the_first(&self) {
+        self.cut_off_the_first(true);
+        self.harbour.wait_until("the first shore has lost its majority", || {
+            self.harbour.status("shore")["fleet"]["shores"][0]["log_error"].is_string()
+        });
+        self.wait_in_touch(SHORES[1]);
+    }
+
     /// Gives an order at the second shore. It is refused for as long as the members that are left have no leader.
     pub fn at_west(&self, line: &str) {
         let line = format!("{line} --config shore-west/driftnet.toml");

@@ -65,6 +65,9 @@ pub struct ReleaseStatus {
     pub description: Description,
     pub base: Option<Version>,
     pub model_bytes: u64,
+    /// The release is version 1 of a track that was declared with no model.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_blank: bool,
     pub delta_bytes: u64,
     /// How much of the delta is verified and on disk.
     pub held_bytes: u64,
@@ -141,6 +144,7 @@ impl Node {
             description: release.description.clone(),
             base: ledger.base_of(release).filter(|base| !base.is_blank()).map(|base| base.version),
             model_bytes: release.model.len,
+            is_blank: release.version == Version::FACTORY && release.model == Release::blank().model,
             delta_bytes,
             held_bytes: delta_bytes - self.table.bytes_lacking(release, Part::Delta),
             spared: spare == Some(Ok(())) && self.has_manifest_in_second(release),

@@ -68,6 +68,8 @@ pub(crate) enum Body {
     Digest(Digest),
     /// A signed summary of one track's rollbacks.
     Summary(Bytes),
+    /// Follows a shore's hello to another shore, with the part of its standing that the hello has no room for.
+    LacksMajority(bool),
 }
 
 impl Body {
@@ -143,4 +145,7 @@ pub(crate) struct Standing {
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     pub log_length: u64,
     pub trouble: Option<Trouble>,
+    /// This is so at once, whereas `trouble` says it only when it has lasted long enough for an alert.
+    #[serde(skip)]
+    pub lacks_majority: bool,
 }

@@ -137,7 +137,12 @@ impl Backhaul {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::WantFrom(..));
         match body {
-            Body::Hello(standing) => peer.standing = standing.filter(|_| from.is_shore()),
+            Body::Hello(standing) => {
+                let lacks_majority = peer.standing.as_ref().is_some_and(|it| it.lacks_majority);
+                peer.standing =
+                    standing.filter(|_| from.is_shore()).map(|it| Standing { lacks_majority, ..it });
+            }
+            Body::LacksMajority(is_so) => peer.standing.iter_mut().for_each(|it| it.lacks_majority = is_so),
             Body::Inventory(tags) => peer.records.handle_inventory(node, &mut self.out, from, tags),
             Body::InStep => peer.records.handle_in_step(node),
             Body::Record { bytes, .. } => {
@@ -198,6 +203,9 @@ impl Backhaul {
         if self.is_hello_due(now) || standing != self.hello.0 {
             for (&id, peer) in &self.peers {
                 self.out.send(id, Body::Hello(standing.clone()));
+                if let Some(standing) = standing.as_ref().filter(|_| id.is_shore()) {
+                    self.out.send(id, Body::LacksMajority(standing.lacks_majority));
+                }
                 if let Some(proof) = peer.proof.as_ref().filter(|_| !peer.is_proven(node)) {
                     self.out.send(id, Body::Challenge(proof.challenge));
                 }

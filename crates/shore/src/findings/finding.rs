@@ -63,6 +63,9 @@ pub struct Evidence {
     pub outside: usize,
     pub staged: Group,
     pub others: Group,
+    /// Staged boats whose silence counts against the version. They are not among the unhealthy ones of `staged`.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub out_of_contact: usize,
     /// Staged boats that have run the version for a whole soak, and have not fallen.
     pub soaked: usize,
     /// Some of the staged boats that have fallen, and some of those that have neither fallen nor soaked.
@@ -80,12 +83,19 @@ pub struct Group {
     pub baseline: Option<Score>,
 }
 
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
 impl Finding {
     /// `groups` are the staged boats and the others.
     pub(crate) fn new(found: &verdict::Finding, groups: [Group; 2], cause: Option<String>) -> Self {
         let (verdict, comparison) = classify(&found.verdict);
         let reason = match (&found.verdict, &found.alert) {
             (verdict::Verdict::Recall(evidence), _) => evidence.to_string(),
+            (_, Some(verdict::Alert::Fallen(boats))) if count_lost(boats, &found.tally) > 0 => {
+                fallen_or_lost(boats.len(), count_lost(boats, &found.tally))
+            }
             (_, Some(alert)) => alert.to_string(),
             (verdict::Verdict::Wait(reason), None) => reason.to_string(),
             (verdict::Verdict::TossAgain(_), None) => "more boats are needed to settle it".into(),
@@ -105,6 +115,21 @@ impl Finding {
     }
 }
 
+fn count_lost(fallen: &[BoatId], tally: &Tally) -> usize {
+    fallen.iter().filter(|boat| tally.lost.contains(boat)).count()
+}
+
+/// The verdict counts a silence as a fall, but nothing is known of such a boat's health.
+fn fallen_or_lost(fallen: usize, lost: usize) -> String {
+    let are = |count| if count == 1 { "1 is".into() } else { format!("{count} are") };
+    let unhealthy = (fallen > lost).then(|| format!("{} unhealthy and ", are(fallen - lost)));
+    format!(
+        "of the staged boats, {}{} out of contact, and shore cannot tell whether the release is the cause",
+        unhealthy.unwrap_or_default(),
+        are(lost)
+    )
+}
+
 fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) {
     use verdict::Verdict::{Promote, Recall, TossAgain, Wait};
     let doubt = |doubt| Verdict::NotEnoughEvidence(doubt);
@@ -122,10 +147,12 @@ fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) 
 impl Evidence {
     fn new(tally: &Tally, [staged, others]: [Group; 2]) -> Self {
         let named = |boats: &[BoatId]| boats.iter().copied().take(MOST_NAMED).collect();
+        let out_of_contact = count_lost(&tally.fallen, tally);
         Self {
+            out_of_contact,
             included: tally.staged,
             outside: tally.others,
-            staged: Group { unhealthy: tally.fallen.len(), ..staged },
+            staged: Group { unhealthy: tally.fallen.len() - out_of_contact, ..staged },
             others: Group { unhealthy: tally.others_fallen.len(), ..others },
             soaked: tally.soaked,
             unhealthy: named(&tally.fallen),

@@ -54,6 +54,9 @@ pub struct Basis {
     pub(crate) is_conditional: bool,
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) overtakes: BTreeSet<Position>,
+    /// With a rollback at one of several shores: its writer had not heard of it before, so the entry is no repeat.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_first_hand: bool,
     /// With a release: a line for each large file that it brought in.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) introduced: Vec<String>,

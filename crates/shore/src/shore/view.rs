@@ -2,12 +2,13 @@
 
 use driftnet_base::Time;
 use driftnet_release::{
-    BoatId, Report, Score,
+    BoatId, Report, Score, Version,
     verdict::{Clock, Metric},
 };
 
 use super::Shore;
 use crate::{
+    log::History,
     orders::Watch,
     view::{BoatView, FleetView, HoldOrder, TrialView},
 };
@@ -84,9 +85,34 @@ impl Shore {
             revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
             shores: self.shores(now),
             gateways: self.gateways(),
-            history: self.state.track(self.track).history(),
+            history: self.history(),
+            unlogged_rollbacks: self.unlogged_rollbacks(),
             audit: self.log.entries().iter().filter(|entry| entry.bears_on(self.track)).cloned().collect(),
         }
+    }
+
+    /// A signed stage comes by radio too, so a shore that is cut off can know of a wider one than its log does.
+    fn history(&self) -> History {
+        let (ledger, mut history) = (self.node.ledger_of(self.track), self.state.track(self.track).history());
+        for rollback in &mut history.rollbacks {
+            let release = ledger.release(rollback.entry.version).filter(|it| ledger.is_rolled_back(it));
+            rollback.reached = release.map_or(0.0, |it| ledger.staged_percent(it)).max(rollback.reached);
+        }
+        history
+    }
+
+    fn unlogged_rollbacks(&self) -> Vec<Version> {
+        let (ledger, logged) = (self.node.ledger_of(self.track), &self.state.track(self.track).releases);
+        let is_unlogged = |&version: &Version| match logged.of(version) {
+            Some(facts) => !facts.is_rolled_back,
+            // The log has either yet to hear of the release, or forgotten it.
+            None => {
+                !logged.have_crowded_out(version)
+                    && self.rollback_of(version).is_some_and(|record| self.is_unshared(record))
+            }
+        };
+        let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
+        rolled_back.map(|it| it.version).filter(is_unlogged).collect()
     }
 }
 

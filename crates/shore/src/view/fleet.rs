@@ -42,6 +42,9 @@ pub struct FleetView {
     /// The boats that are connected to this shore by the backhaul.
     pub gateways: Vec<String>,
     pub history: History,
+    /// The versions whose signed rollbacks shore has, and of which `history` does not tell yet. Newest first.
+    #[serde(default)]
+    pub unlogged_rollbacks: Vec<Version>,
     /// The latest entries that bear on the track, oldest first.
     pub audit: Vec<Entry>,
 }

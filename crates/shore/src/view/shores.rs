@@ -16,6 +16,9 @@ pub struct ShoreView {
     /// How long it has been out of reach on the backhaul, if it is. Nothing else is known of it then.
     pub unreachable_s: Option<u64>,
     pub trouble: Option<Trouble>,
+    /// Whether it takes no order but a rollback. That becomes its `trouble` only if it lasts.
+    #[serde(default)]
+    pub lacks_majority: bool,
     /// Only for the shore that was asked: why it takes no order but a rollback.
     pub log_error: Option<String>,
     /// Only for the shore that was asked: whether the shared log has every record and entry that it has.

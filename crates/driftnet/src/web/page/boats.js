@@ -1,6 +1,6 @@
 // The table of boats. Only the rows in view exist, so a thousand cost no more than twenty.
 
-import { $, bar, count, dot, el, fill, prose, score, sentence, span } from "./common.js";
+import { $, bar, button, count, dot, el, fill, prose, score, sentence, span } from "./common.js";
 
 /** As in style.css. */
 const ROW_PX = 28;
@@ -31,7 +31,7 @@ function showTroubles() {
   const more = rest.length > TROUBLES_NAMED ? ` and ${count(rest.length - TROUBLES_NAMED)} more` : "";
   fill(
     $("#troubles"),
-    troubled.slice(0, TROUBLES_SHOWN).map((boat) => el("p", el("b.warning", boat.name), ` ${boat.why}`)),
+    troubled.slice(0, TROUBLES_SHOWN).map((boat) => el("p", el("b.warning", boat.name), " ", prose(boat.why))),
     rest.length > 0 && el("p.faint", `Also in trouble: ${rest.slice(0, TROUBLES_NAMED).join(", ")}${more}. Search for one to see why.`),
   );
 }
@@ -55,7 +55,7 @@ function arrange() {
   const { column: { key }, direction } = order;
   rows = fleet.boats.filter(matches).sort((a, b) => direction * ((key(a) > key(b)) - (key(a) < key(b))));
   const arrow = (column) => column === order.column && (direction > 0 ? " ↓" : " ↑");
-  fill($("thead"), el("tr", COLUMNS.map((column) => el("th", el("button", column.name, arrow(column))))));
+  fill($("thead"), el("tr", COLUMNS.map((column) => el("th", button({ slot: column.name }, null, column.name, arrow(column))))));
   fill($("#matches"), search.value && `${count(rows.length)} of ${count(fleet.boats.length)}`);
   showTroubles();
   showRows();

@@ -17,19 +17,27 @@ export function el(name, ...children) {
   return node;
 }
 
-/** Leaves the page alone if nothing has changed, so that selections last. The focus stays at its place among the buttons. */
+/** Leaves the page alone if nothing has changed, so that selections last. The focus stays with the button of the same
+ * `data-slot`, and never passes to another. */
 export function fill(parent, ...children) {
   const nodes = el("div", ...children).childNodes;
   const same = (node, index) => node.isEqualNode(parent.childNodes[index]);
   if (nodes.length === parent.childNodes.length && [...nodes].every(same)) return;
   const buttons = () => [...parent.querySelectorAll("button")];
-  const focused = buttons().indexOf(document.activeElement);
+  const focused = buttons().find((button) => button === document.activeElement);
   parent.replaceChildren(...nodes);
-  if (focused >= 0) (buttons()[focused] ?? parent).focus({ preventScroll: true });
+  if (focused) (buttons().find(({ dataset }) => dataset.slot === focused.dataset.slot) ?? parent).focus({ preventScroll: true });
 }
 
-/** Shore's own words, in which a command stands between backticks. Never use it for what a person or a boat has written. */
-export const prose = (text) => text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? el("code", part) : part));
+export function button(data, tone, ...children) {
+  const node = el(tone ? `button.${tone}` : "button", children);
+  Object.assign(node.dataset, data);
+  return node;
+}
+
+/** Shore's own words, in which a command stands between backticks. What they quote of a boat stays as it is. */
+export const prose = (text) =>
+  text.split(/("(?:[^"\\]|\\.)*"|`[^`]+`)/).map((part, index) => (index % 2 && part[0] === "`" ? el("code", part.slice(1, -1)) : part));
 
 export const title = (text, ...rest) => el("div.title", el("h2", text), ...rest);
 export const dot = (tone) => el(`span.dot.${tone}`);

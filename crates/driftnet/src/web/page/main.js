@@ -3,6 +3,7 @@
 
 import { showBoats } from "./boats.js";
 import { $, TIME, TRACK_QUERY, count, dot, el, fill, prose, sentence, span } from "./common.js";
+import { keepingAim } from "./covers.js";
 import { showDelivery } from "./delivery.js";
 import { showMap } from "./map.js";
 import { dropOldOutcomes, showOffers, withdrawOffers } from "./orders.js";
@@ -38,7 +39,7 @@ function showTracks({ track, tracks }) {
 
 function showAudit({ audit }) {
   const line = ({ unix_s, version, label, text, who, detail }) => {
-    const release = [el("b", `v${version} `), label && [el("bdi.faint", label), " "]];
+    const release = version != null && [el("b", `v${version} `), label && [el("bdi.faint", label), " "]];
     const what = el("div", release, prose(sentence(text)), who && ` (${who})`, detail && el("p.faint", prose(detail)));
     return el("li", el("time.faint", TIME.format(1000 * unix_s)), what);
   };
@@ -54,13 +55,14 @@ async function ask() {
   try {
     const path = performance.now() < rows.dueAt ? "overview" : "fleet";
     const headers = credentials();
-    const reply = await fetch(`v1/${path}${TRACK_QUERY}`, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const reply = await fetch(`v1/${path}${TRACK_QUERY}`, { headers: { ...headers, Prefer: "wait=0" }, signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (reply.status === 401) {
       if (!headers.Authorization) return { needsToken: true, refusal: "not signed in" };
       noteRefusal(headers);
       return ask();
     }
     if ([400, 404].includes(reply.status)) return { refusal: (await reply.json()).error };
+    if (reply.status === 503) return { trouble: (await reply.json()).error };
     if (!reply.ok) return {};
     return { fleet: await reply.json(), mayOrder: reply.headers.get("Driftnet-May-Order") === "true" };
   } catch {
@@ -68,24 +70,28 @@ async function ask() {
   }
 }
 
-async function refresh() {
-  const { fleet, mayOrder, refusal, needsToken } = await ask();
-  setTimeout(refresh, REFRESH_MS);
+function show({ fleet, mayOrder, refusal, needsToken, trouble = "shore does not answer" }) {
   if (fleet || refusal) askForToken(Boolean(needsToken));
   document.body.classList.toggle("stale", !fleet);
   if (!fleet) {
     const age = shownAt ? `. This picture is ${span((Date.now() - shownAt) / 1000)} old` : "";
-    showLink("trouble", refusal ? prose(sentence(refusal)) : `Shore does not answer${age}`);
-    return withdrawOffers(refusal ? `${sentence(refusal)}.` : "No order can be given while shore does not answer.");
+    showLink("trouble", refusal ? prose(sentence(refusal)) : prose(`${sentence(trouble)}${age}`));
+    return withdrawOffers(refusal ? `${sentence(refusal)}.` : `No order can be given: ${trouble}.`);
   }
   shownAt = Date.now();
   if (fleet.boats) rows = { boats: fleet.boats, dueAt: performance.now() + (1000 * fleet.boats.length) / ROWS_A_SECOND };
-  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showAudit, dropOldOutcomes].forEach((show) => show({ ...fleet, boats: rows.boats }));
-  if (fleet.boats) [showBoats, showMap].forEach((show) => show(fleet));
+  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showAudit, dropOldOutcomes].forEach((panel) => panel({ ...fleet, boats: rows.boats }));
+  if (fleet.boats) [showBoats, showMap].forEach((panel) => panel(fleet));
   if (fleet.may_be_old) showLink("warning", "May be old");
   else showLink(mayOrder ? "newest" : "warning", mayOrder ? "Live" : "View only");
   if (mayOrder) return showOffers(fleet);
   withdrawOffers(`${refusalOfToken()} To give orders, sign in with a token of the role release, or open the address from \`driftnet dashboard\`.`);
+}
+
+async function refresh() {
+  const answer = await ask();
+  setTimeout(refresh, REFRESH_MS);
+  keepingAim(() => show(answer));
 }
 
 refresh();

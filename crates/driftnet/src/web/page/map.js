@@ -180,7 +180,7 @@ canvas.onpointermove = (event) => {
   const [mark, tip] = [boatAt(event), $("#tip")];
   tip.hidden = !mark;
   if (!mark) return;
-  fill(tip, el("b", mark.station.name), el("p", prose(sentence(mark.station.state))), mark.station.why && el("p", sentence(mark.station.why)), el("p.faint", `Heard ${heard(mark.station)}`));
+  fill(tip, el("b", mark.station.name), el("p", prose(sentence(mark.station.state))), mark.station.why && el("p", prose(sentence(mark.station.why))), el("p.faint", `Heard ${heard(mark.station)}`));
   tip.style.left = `${Math.min(mark.x + 14, canvas.clientWidth - tip.offsetWidth)}px`;
   tip.style.top = `${Math.min(mark.y + 14, canvas.clientHeight - tip.offsetHeight)}px`;
 };

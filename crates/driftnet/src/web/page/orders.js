@@ -1,7 +1,8 @@
 // The orders that shore offers. Each is confirmed first, and what is sent is exactly what was confirmed.
 // A question is taken back as soon as shore no longer offers it.
 
-import { $, TIME, TRACK_QUERY, el, fill, prose, sentence } from "./common.js";
+import { $, TIME, TRACK_QUERY, button, el, fill, prose, sentence } from "./common.js";
+import { keepingAim } from "./covers.js";
 import { credentials, isNamed } from "./token.js";
 
 const OUTCOMES_SHOWN = 3;
@@ -15,6 +16,10 @@ let offered = [];
 let onTrack = "";
 /** The question that is open, until its order is sent. */
 let asked = null;
+
+const meaningOf = ({ version, label }) => `${version} ${label}`;
+/** A pause and its end are one switch, which keeps the focus. */
+const slotOf = (offer) => meaningOf(offer).replace("Resume", "Pause");
 
 /** Returns what came of it, as a tone and a text. */
 async function send(order) {
@@ -50,9 +55,10 @@ export function dropOldOutcomes({ headline, recall }) {
 }
 
 function confirmFirst(offer) {
-  const { label, tone, question, consequence } = (asked = offer);
+  const { label, tone, question, consequence, warning } = (asked = offer);
   fill($("dialog h2"), onTrack, question);
-  fill($("#consequence"), consequence);
+  fill($("#consequence"), prose(consequence));
+  fill($("#warning"), warning);
   Object.assign($("#confirm"), { textContent: label, className: tone ?? "" });
   Object.assign($("#operator"), { hidden: isNamed(), disabled: isNamed() });
   $("dialog").showModal();
@@ -70,10 +76,10 @@ async function confirm(event) {
   event.preventDefault();
   const offer = close();
   if (!offer) return;
-  const line = tell(offer, "holding", "Sent, and it cannot be taken back. Waiting for shore.");
+  const line = keepingAim(() => tell(offer, "holding", "Sent, and it cannot be taken back. Waiting for shore."));
   const [tone, text] = await send(offer.order);
   Object.assign(line, { className: tone, at: Date.now() });
-  fill(line.lastChild, prose(text));
+  keepingAim(() => fill(line.lastChild, prose(text)));
 }
 
 export function showOffers({ offers, track, tracks }) {
@@ -81,7 +87,7 @@ export function showOffers({ offers, track, tracks }) {
   if (asked && !offers.some((offer) => JSON.stringify(offer) === JSON.stringify(asked))) {
     tell(close(), "trouble", "Not sent. The rollout or its verdict changed while the question was open.");
   }
-  fill($("#orders"), offers.map(({ label, tone }) => el(tone ? `button.${tone}` : "button", label)));
+  fill($("#orders"), offers.map((offer) => button({ meaning: meaningOf(offer), slot: slotOf(offer) }, offer.tone, offer.label)));
 }
 
 export function withdrawOffers(why) {
@@ -90,7 +96,7 @@ export function withdrawOffers(why) {
 }
 
 $("#orders").onclick = ({ target }) => {
-  if (target.matches("button")) confirmFirst(offered.find(({ label }) => label === target.textContent));
+  if (target.matches("button")) confirmFirst(offered.find((offer) => meaningOf(offer) === target.dataset.meaning));
 };
 $("#operator").value = localStorage.getItem("operator") ?? "";
 $("dialog form").onsubmit = confirm;

@@ -25,10 +25,10 @@ export function showRollout({ headline, progress, caveats, alerts, unreverted, s
   );
 }
 
-function group({ version, tone, score: now, baseline, text }) {
+function group({ title: name, tone, score: now, baseline, text }) {
   return el(
     "div",
-    el("p.faint", `On version ${version}`),
+    el("p.faint", name),
     el("p", el("b.figure", score(now)), baseline != null && el("span.faint", ` was ${score(baseline)}`)),
     bar((now ?? 0) / 10000, tone),
     el("p.faint", text),

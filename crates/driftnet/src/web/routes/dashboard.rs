@@ -18,7 +18,7 @@ use crate::web::{
 const JSON: &str = "application/json";
 const SCRIPT: &str = "text/javascript";
 /// The path, type and text of each file. None says anything about the fleet.
-pub const PAGE: [(&str, &str, &str); 15] = [
+pub const PAGE: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/style.css", "text/css", include_str!("../page/style.css")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
@@ -28,6 +28,7 @@ pub const PAGE: [(&str, &str, &str); 15] = [
     ("/chart.js", SCRIPT, include_str!("../page/chart.js")),
     ("/recall.js", SCRIPT, include_str!("../page/recall.js")),
     ("/orders.js", SCRIPT, include_str!("../page/orders.js")),
+    ("/covers.js", SCRIPT, include_str!("../page/covers.js")),
     ("/map.js", SCRIPT, include_str!("../page/map.js")),
     ("/mesh.js", SCRIPT, include_str!("../page/mesh.js")),
     ("/positions.js", SCRIPT, include_str!("../page/positions.js")),

@@ -32,6 +32,8 @@ pub struct ThreeShores {
     pub log: SharedLog,
     /// Whether the first shore is still the one that the fleet began with.
     pub has_founder: bool,
+    /// A shore that loses the log just as it writes to it, and so never learns whether the write was taken.
+    pub loses_its_answer: Option<usize>,
     reach: [Reach; 3],
     links: BTreeSet<(usize, usize)>,
     /// For each shore, those that it has not reached since its start.
@@ -65,6 +67,7 @@ impl ThreeShores {
             shores,
             log: SharedLog::default(),
             has_founder: true,
+            loses_its_answer: None,
             reach: [Reach::Off; 3],
             links: BTreeSet::new(),
             unanswered: Default::default(),
@@ -171,6 +174,10 @@ impl ThreeShores {
                 }
             }
             Output::Log(request) => {
+                if request.append.is_some() && self.loses_its_answer.take_if(|it| *it == from).is_some() {
+                    self.log.serve(id(from), request.clone());
+                    self.reach[from] = Reach::OnlyLinks;
+                }
                 let has_log = matches!(self.reach[from], Reach::All | Reach::OnlyLog);
                 let reply = has_log.then(|| self.log.serve(id(from), request));
                 self.tell(from, Input::Log(reply.ok_or("etcd does not answer".into())));

@@ -219,6 +219,8 @@ impl Releases {
         let is_first = self.of(entry.version).is_none_or(|facts| !facts.is_rolled_back);
         if is_first {
             self.note_rollback(entry);
+        } else if entry.basis.is_first_hand && by != Author::Elsewhere {
+            self.name_the_author(entry);
         }
         let facts = self.touch(entry.version);
         facts.is_rolled_back = true;
@@ -226,6 +228,25 @@ impl Releases {
         if is_first || by == Author::Operator {
             facts.recall = Recall::by(by);
         }
+    }
+
+    /// A rollback from a shore that is cut off gets ahead of its entry, and the others enter it under no name.
+    fn name_the_author(&mut self, original: &Entry) {
+        let verdict = self.last_verdict(original.version).cloned();
+        let newest = self.rollbacks.last().map(|it| it.entry.version);
+        let is_nameless = |it: &&mut PastRollback| {
+            it.entry.version == original.version
+                && matches!(
+                    it.entry.action,
+                    AuditAction::RolledBack { by: Author::Elsewhere | Author::Unknown }
+                )
+        };
+        let Some(rollback) = self.rollbacks.iter_mut().find(is_nameless) else { return };
+        let heard = std::mem::replace(&mut rollback.entry, shown(original));
+        if newest != Some(original.version) || original.scores.is_empty() {
+            rollback.entry.scores = heard.scores;
+        }
+        rollback.verdict = verdict.or(rollback.verdict.take());
     }
 
     fn note_rollback(&mut self, entry: &Entry) {

@@ -179,6 +179,7 @@ impl Shore {
             // The others take a shore that is level with them to have merged.
             log_length: if cluster.shared_up_to.is_some() { cluster.log.length() } else { 0 },
             trouble: self.own_trouble(),
+            lacks_majority: !cluster.has_majority(self.now),
         })
     }
 

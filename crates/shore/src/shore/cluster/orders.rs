@@ -21,7 +21,7 @@ use crate::{
     },
     orders::Refusal,
     shore::Shore,
-    timers::{COMMIT_TIMEOUT, LONGEST_RUSH, LULL},
+    timers::{COMMIT_TIMEOUT, LONGEST_RUSH, LULL, MAJORITY_TIMEOUT},
 };
 
 #[derive(Default)]
@@ -172,12 +172,16 @@ impl Shore {
         let cluster = self.cluster.as_ref()?;
         let log = &cluster.log;
         let may_be_committed = |ticket| cluster.orders.proposed == Some(ticket) && log.is_draft_sent;
-        let deadline = |ticket, since: Time| match &log.failure {
+        let deadline = |ticket, since: Time, is_pause| match &log.failure {
             Some(_) if self.check_caller(ticket).is_err() => since,
+            // The rollout may be going on, and a pause is safe to give again at another shore.
+            _ if may_be_committed(ticket) && is_pause => since + MAJORITY_TIMEOUT,
             _ if may_be_committed(ticket) => since + COMMIT_TIMEOUT,
             _ => self.deadline_for_a_read(since),
         };
-        let ticket = self.desk.queue.ready().find(|it| self.now >= deadline(it.ticket, it.since))?.ticket;
+        let overdue =
+            self.desk.queue.ready().find(|it| self.now >= deadline(it.ticket, it.since, it.is_pause()));
+        let ticket = overdue?.ticket;
         let why = cluster.why_no_majority();
         let ending = match may_be_committed(ticket) {
             true => Unconfirmed::Unknown(why),

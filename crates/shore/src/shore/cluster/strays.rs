@@ -44,7 +44,12 @@ impl Shore {
 
     /// Whether an entry for the record may still come, from another shore or as that of a stray.
     pub(crate) fn may_yet_be_entered(&self, record: &Record) -> bool {
-        self.cluster.as_ref().is_some_and(|it| !self.leads() || !it.log.contains(&record.bytes))
+        self.cluster.is_some() && !self.leads() || self.is_unshared(record)
+    }
+
+    /// Whether this is one of several shores, and has not read the record in their log.
+    pub(crate) fn is_unshared(&self, record: &Record) -> bool {
+        self.cluster.as_ref().is_some_and(|it| !it.log.contains(&record.bytes))
     }
 
     /// The records that the shared log lacks, that no entry here tells of, and that are not yet waiting for one.

@@ -12,7 +12,7 @@ use crate::{
 };
 
 impl Cluster {
-    fn has_majority(&self, now: Time) -> bool {
+    pub(super) fn has_majority(&self, now: Time) -> bool {
         self.log.is_in_touch(now) && self.log.is_complete
     }
 
@@ -43,6 +43,7 @@ impl Shore {
             leads: self.leads(),
             unreachable_s: None,
             trouble: self.own_trouble(),
+            lacks_majority: !cluster.has_majority(now),
             log_error: (!cluster.has_majority(now)).then(|| cluster.why_no_majority()),
             has_shared_all: self.has_shared_all(cluster),
             has_revoked: Vec::new(),
@@ -53,6 +54,7 @@ impl Shore {
             name: peer.name.clone(),
             leads: peer.leads,
             trouble: keeps_dropping(id).then_some(Trouble::Unreachable).or(peer.trouble),
+            lacks_majority: peer.lacks_majority,
             has_revoked: cluster.revocations.heard_by(id),
             holds: deltas.iter().filter_map(|(it, _)| whole(it, self.backhaul.chunks_at(id, it))).collect(),
             ..ShoreView::default()

@@ -194,6 +194,7 @@ impl Shore {
         let mut entry = self.entry(version, action, ticket);
         if let AuditAction::RolledBack { .. } = entry.action {
             entry.scores = self.judging.scores.of(version);
+            entry.basis.is_first_hand = self.cluster.is_some() && self.rollback_of(version).is_none();
         }
         entry.basis.introduced = self.files_to_note(&record.content);
         entry.basis.runners = self.runners_to_note(&record.content);
