@@ -190,7 +190,10 @@ fn a_browser_shows_the_fleet() {
         page.contains("It was rolled back by the operator (tester)") && page.contains("Back on version 2"),
         "{page}"
     );
-    assert!(page.contains(r#"<button class="">Roll back 2"#), "its button must be plain: {page}");
+    assert!(
+        page.contains(r#"<button class="" data-meaning="2 Roll back 2"#),
+        "its button must be plain: {page}"
+    );
 }
 
 #[test]
