@@ -46,6 +46,12 @@ impl Trust {
         content.release().filter(|release| !self.upholds_release(release)).cloned()
     }
 
+    /// The stage, if this is one that was truly signed, and that a rotation did not keep.
+    pub fn voided(&self, bytes: &[u8]) -> Option<Stage> {
+        let (Content::Stage(stage), name) = self.verify_stage(bytes).ok()? else { return None };
+        (!self.is_open_or_lists(stage.epoch, RecordId(name))).then_some(stage)
+    }
+
     /// The rollback, if this is one that was truly signed, and rotations have withdrawn all that it forbids.
     pub fn fulfilled(&self, bytes: &[u8]) -> Option<Rollback> {
         let (Content::Rollback(rollback), _) = self.verify_rollback(bytes).ok()? else { return None };

@@ -11,8 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Status};
-use driftnet_release::{RecordId, Release, Stage, Trust, Version, join};
-use driftnet_shore::{FleetView, Watch};
+use driftnet_release::{RecordId, Release, Trust, Version, join};
 use serde_json::json;
 
 use super::{
@@ -32,7 +31,7 @@ use crate::{
 #[derive(Args)]
 pub struct Import {
     file: PathBuf,
-    /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet, or a stage that shore signed
+    /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet
     #[arg(long)]
     withdraw: bool,
     /// Go ahead even if it withdraws more than `rotate --withdraw` named, because its export lacked a release
@@ -88,9 +87,6 @@ impl Import {
             ensure_shore_can_sign(&station.about()?, &after)?;
         }
         let staged = if rotates { station.every_status()? } else { Vec::new() };
-        for fleet in staged.iter().filter_map(|it| it.fleet.as_ref()).filter(|_| must_ask) {
-            Self::ensure_stages_stand(&file, &station, fleet)?;
-        }
         let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);
         let synced = if roots_records(&after) == from_the_root {
             station.submit(bundle)
@@ -117,67 +113,6 @@ impl Import {
         boat.for_each(|track| warn_of_a_gap(&track.status));
         synced
     }
-
-    /// Checks only the stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
-    fn ensure_stages_stand(file: &File, shore: &Client, fleet: &FleetView) -> Result<()> {
-        let (all, flag) = (shore.ledgers()?, fleet.track.flag());
-        let before = all.of(fleet.track)?;
-        let own = |release: &Release| {
-            fleet
-                .history
-                .staged_here
-                .get(&release.version)
-                .map_or(0.0, |it| it.min(before.staged_percent(release)))
-        };
-        let own: Vec<_> = before
-            .live()
-            .map(|release| (release.clone(), own(release), before.stages(release).to_vec()))
-            .collect();
-        let after = open(rewound(file)?, Some(&all))?.merge_into(Some(all))?.into_ledger(fleet.track)?;
-        for (release, percent, stages) in &own {
-            let (version, left) = (release.version, after.staged_percent(release));
-            let picks =
-                newest_up_to(stages, *percent).map_or(String::new(), |it| options_that_pick(it, fleet));
-            ensure!(
-                left >= *percent,
-                "shore has staged version {version} to {percent}%, and a rotation in it keeps only {left}%, so some boats \
-                 would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{picks}{flag}`"
-            );
-            let is_left_out = |boat| {
-                stages.iter().any(|stage| stage.percent <= *percent && stage.includes(boat))
-                    && !after.stages(release).iter().any(|stage| stage.includes(boat))
-            };
-            if let Some(boat) = fleet.boats.iter().find(|boat| is_left_out(boat.id)) {
-                bail!(
-                    "a rotation in it voids the stage of version {version} that includes {}, so some boats would never get \
-                     it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{picks}{flag}`",
-                    boat.name
-                );
-            }
-            let watch = |stages| newest_up_to(stages, *percent).map(|stage| Watch::of(&stage.plan));
-            ensure!(
-                watch(stages) == watch(after.stages(release)),
-                "a rotation in it voids the stage that last set the soak, the drop or the metrics of version {version}; add \
-                 --withdraw, and then name them again with `driftnet stage {version} --percent {percent}{picks}{flag}`"
-            );
-        }
-        Ok(())
-    }
-}
-
-fn newest_up_to(stages: &[Stage], percent: f64) -> Option<&Stage> {
-    stages.iter().filter(|it| it.percent <= percent && it.retry == 0).max_by_key(|it| it.plan.signed_at)
-}
-
-/// The options that leave out the same boats as the stage. Shore's log may lack them, as after a restore.
-fn options_that_pick(stage: &Stage, fleet: &FleetView) -> String {
-    let mut options = stage.audience.as_ref().map_or(String::new(), |it| format!(" {}", it.selection));
-    let excluded = fleet.boats.iter().filter(|it| stage.percent < 100.0 && stage.excluded.contains(it.id.0));
-    let excluded = Vec::from_iter(excluded.map(|it| it.name.as_str()));
-    if !excluded.is_empty() {
-        options += &format!(" --exclude {}", excluded.join(","));
-    }
-    options
 }
 
 fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {
@@ -275,7 +210,8 @@ fn warn_of_voided_stages(before: &Status, after: &Status) {
         let was = before.releases.iter().find(|was| was.id == now.id).map_or(0.0, |was| was.staged_percent);
         if was > now.staged_percent {
             warn(format_args!(
-                "Warning: the rotation has voided the stage of version {}{} to {was}%. If you want it, stage it again at shore.",
+                "Warning: the rotation has voided the stage of version {}{} to {was}%. Shore signs again the stages that \
+                 it has confirmed, and no others.",
                 now.version,
                 words::of_track(after.track)
             ));

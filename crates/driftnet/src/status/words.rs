@@ -114,7 +114,7 @@ pub fn action(action: &AuditAction) -> String {
 pub fn alert(alert: &Alert) -> String {
     let remedy = match alert {
         Alert::Recalled(_) => "The audit log says why. Staging a newer version ends this alert",
-        Alert::StageVoided(_) => "Stage it again, or roll it back",
+        Alert::StageVoided(_) => "Resume it if it is paused, stage it again, or roll it back",
         Alert::BytesLost(_) => {
             "Import its bundle and those of its bases, or roll it back and publish its model again"
         }

@@ -309,19 +309,6 @@ fn a_version_keeps_its_labels_though_a_rotation_voids_its_stages() {
     assert!(staged.contains("auk") && !staged.contains("brant"), "{staged}");
 }
 
-#[test]
-fn the_advice_to_stage_again_names_the_labels_and_the_exclusions() {
-    let harbour = Harbour::running(&["auk", "brant", "coot"]);
-    harbour.ok("label auk,brant --add gpu --fleet fleet");
-    harbour.at_shore("import fleet/amendments");
-    harbour.publish(2);
-    harbour.at_shore("export records --records-only");
-    let stage = "stage 2 --percent 50 --only gpu --exclude auk";
-    harbour.at_shore(stage);
-    harbour.ok("rotate --fleet fleet --records records release");
-    harbour.refused(&format!("import fleet/amendments {SHORE}"), &[&format!("`driftnet {stage}`")]);
-}
-
 /// Relays calls from the folder `old` to shore, with the field `named` renamed, so that shore ignores it as 0.2.0 does.
 /// Sends a message for each such field.
 fn hide_what_orders_name(harbour: &Harbour) -> mpsc::Receiver<()> {

@@ -82,19 +82,15 @@ fn withdrawing_a_thiefs_release_is_no_consent_to_lose_a_later_one() {
     }
 }
 
-/// A known limit: journal/bugs/12.20.
 #[test]
-#[should_panic(expected = "the stage is void")]
 fn nor_to_lose_a_later_stage() {
     let harbour = Harbour::running(&["auk"]);
     (2..=3).for_each(|version| harbour.publish(version));
     harbour.at_shore("export records --records-only");
     harbour.at_shore("stage 2 --percent 100");
     harbour.ok(&format!("{ROTATE} release --withdraw 3"));
-    harbour.run(&format!("import fleet/amendments --withdraw {SHORE}"));
-    let releases = harbour.status("shore")["releases"].clone();
-    let second = releases.as_array().unwrap().iter().find(|it| it["version"] == 2).unwrap();
-    assert!(second["staged_percent"] == 100.0, "the stage is void");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.wait_staged(2, 100.0);
 }
 
 #[test]
@@ -155,8 +151,9 @@ fn a_rollback_is_taken_though_a_label_has_changed_since() {
 }
 
 #[test]
-fn a_stage_that_was_repeated_for_more_boats_is_voided_only_on_purpose() {
-    let harbour = Harbour::running(&["auk", "brant"]);
+fn a_stage_that_was_repeated_for_more_boats_is_signed_again() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.stop("brant", Signal::TERM);
     harbour.publish(2);
     for (boat, export) in [("auk", "records"), ("brant", "later")] {
         harbour.ok(&format!("label {boat} --add gpu --fleet fleet"));
@@ -165,7 +162,10 @@ fn a_stage_that_was_repeated_for_more_boats_is_voided_only_on_purpose() {
         harbour.at_shore(&format!("export {export} --records-only"));
     }
     harbour.ok(&format!("{ROTATE} release"));
-    harbour.refused(&format!("import fleet/amendments {SHORE}"), &["brant", "--withdraw"]);
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_until("auk has the rotation", || harbour.status("auk")["amendments"] == 1);
+    harbour.start("brant");
+    harbour.wait_running("brant", 2);
 }
 
 #[test]
@@ -339,13 +339,17 @@ fn an_upload_that_crosses_a_rotation_is_refused_and_leaves_no_trace() {
 }
 
 #[test]
-fn a_stage_that_changed_what_is_watched_is_voided_only_on_purpose() {
+fn a_stage_that_changed_what_is_watched_is_signed_again() {
     let harbour = Harbour::running(&["auk"]);
     harbour.release(2);
     harbour.at_shore("export records --records-only");
     harbour.at_shore("stage 2 --percent 100 --drop 0.04");
     harbour.ok(&format!("{ROTATE} release"));
-    harbour.refused(&format!("import fleet/amendments {SHORE}"), &["the drop", "--withdraw"]);
+    let watched = || harbour.status("shore")["fleet"]["trial"]["watch"].clone();
+    let before = watched();
+    assert!(before.is_object());
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_until("the drop is as it was last named", || watched() == before);
 }
 
 #[test]

@@ -298,6 +298,13 @@ impl Harbour {
         });
     }
 
+    pub fn wait_staged(&self, version: u32, percent: f64) {
+        self.wait_until(&format!("version {version} is staged to {percent}%"), || {
+            let is_it = |it: &Value| it["version"] == version && it["staged_percent"] == percent;
+            self.status("shore")["releases"].as_array().unwrap().iter().any(is_it)
+        });
+    }
+
     pub fn wait_until(&self, what: &str, mut done: impl FnMut() -> bool) {
         let start = Instant::now();
         while !done() {

@@ -165,7 +165,7 @@ fn a_release_is_withdrawn_only_on_purpose() {
 }
 
 #[test]
-fn a_rotation_voids_no_stage_of_shores_unnoticed() {
+fn shore_signs_a_voided_stage_again_though_the_rotation_comes_by_radio() {
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.stop("brant", Signal::TERM);
     harbour.publish(2);
@@ -175,21 +175,26 @@ fn a_rotation_voids_no_stage_of_shores_unnoticed() {
     harbour.wait_until("auk has both stages", || harbour.count("auk", "heard_stage", 2) == 2);
     harbour.ok("rotate release --fleet fleet --records records");
 
-    let advice = ["--withdraw", "driftnet stage 2 --percent 100"];
-    harbour.refused(&format!("{IMPORT} --config shore/driftnet.toml"), &advice);
-    assert_eq!(harbour.status("shore")["amendments"], 0);
     // A boat cannot tell shore's stages from a thief's.
     let warnings = harbour.warnings(&format!("{IMPORT} --config auk/driftnet.toml"));
     assert!(warnings.contains("voided the stage of version 2 to 100%"), "{warnings}");
-    let is_alerted =
-        || harbour.at_shore("status").contains("ALERT: a rotation has voided a stage of version 2");
-    harbour.wait_until("shore raises an alert", is_alerted);
-    harbour.refused("rollout 2 wait --config shore/driftnet.toml", &["voided"]);
-
-    harbour.at_shore("stage 2 --percent 100");
-    assert!(!is_alerted());
+    harbour.wait_until("shore has the rotation", || harbour.status("shore")["amendments"] == 1);
+    harbour.wait_staged(2, 100.0);
+    assert!(!harbour.at_shore("status").contains("ALERT"));
     harbour.start("brant");
     harbour.wait_running("brant", 2);
+}
+
+#[test]
+fn a_voided_stage_that_shore_cannot_sign_again_raises_an_alert() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.ok("rotate rollout --fleet fleet --records records");
+    harbour.at_shore(IMPORT);
+    assert!(harbour.at_shore("status").contains("ALERT: a rotation has voided a stage of version 2"));
+    harbour.refused("rollout 2 wait --config shore/driftnet.toml", &["voided"]);
 }
 
 #[test]

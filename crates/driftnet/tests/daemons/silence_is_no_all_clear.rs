@@ -402,8 +402,10 @@ fn a_stage_that_a_rotation_voided_counts_though_another_of_its_share_was_signed(
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
     harbour.at_shore("export records --records-only");
-    harbour.at_shore("stage 2 --percent 50 --exclude auk");
+    // Shore does not sign the stages of a paused version again.
+    harbour.at_shore("rollout 2 --stages 50,100 --gate --exclude auk");
     harbour.wait_running("brant", 2);
+    harbour.at_shore("rollout 2 pause");
     harbour.stop("brant", Signal::KILL);
     harbour.ok("rotate --fleet fleet --records records release");
     harbour.at_shore("import fleet/amendments --withdraw");

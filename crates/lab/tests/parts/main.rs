@@ -34,6 +34,7 @@ mod shore_proves_that_it_is_current;
 mod shore_records_a_summarys_rollback;
 mod shore_says_when_bytes_are_lost;
 mod shore_signs_only_what_it_should;
+mod shore_signs_voided_stages_again;
 mod shore_stays_bounded;
 mod simulated_disk_and_math_are_faithful;
 mod store_survives_a_fault_at_every_step;

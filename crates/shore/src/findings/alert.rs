@@ -17,7 +17,7 @@ pub enum Alert {
     },
     /// Two boats are running with one identity.
     Cloned { boat: BoatId, name: String },
-    /// A rotation has voided a stage of this version that was signed here.
+    /// A rotation has voided a stage of this version that was signed here, and shore cannot sign it again by itself.
     StageVoided(Version),
     /// A version that boats are to run, or one that shore found corrupt, has long been neither at shore nor running on any boat.
     BytesLost(Version),

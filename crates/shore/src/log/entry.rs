@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, Position, Runners, Sharing, State, Term};
+use super::{EntryId, OwnStage, Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -73,6 +73,9 @@ pub struct Basis {
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
+    /// With any stage that a shore of this log has signed, unless it orders a retry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) own_stage: Option<Box<OwnStage>>,
     /// With a stage or a declaration: who ran each track that is only for some labels.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) runners: Vec<Runners>,

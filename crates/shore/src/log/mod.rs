@@ -16,7 +16,7 @@ mod volumes;
 use driftnet_node::Ticket;
 use driftnet_release::{Record, Verified};
 
-pub(crate) use self::state::{Exposures, Runners};
+pub(crate) use self::state::{Exposures, OwnStage, Runners};
 pub use self::{
     entry::{AuditAction, Author, Basis, Ending, Entry, Heading},
     state::{History, PastRollback, Token},

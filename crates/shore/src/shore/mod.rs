@@ -258,6 +258,7 @@ impl Shore {
                 || self.on_any_track(Self::send_committed_stage)
                 || self.on_any_track(Self::log_withdrawals)
                 || self.on_any_track(Self::pause_unknown_holdback)
+                || self.on_any_track(Self::repeat_voided_stage)
                 || self.sign_next_order())
         {
             return;

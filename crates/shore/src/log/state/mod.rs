@@ -7,6 +7,7 @@
 mod branches;
 mod exposure;
 mod instructions;
+mod own_stages;
 mod releases;
 mod settings;
 mod steering;
@@ -24,6 +25,7 @@ use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::exposure::{Exposures, Runners};
+pub(crate) use self::own_stages::{OwnStage, OwnStages};
 use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
@@ -52,6 +54,8 @@ pub(crate) struct State {
     newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
     pub stage_to_send: Option<Bytes>,
+    #[serde(skip_serializing_if = "OwnStages::is_unused")]
+    pub own_stages: OwnStages,
     pub without_fallback: WithoutFallback,
     /// The last few deliveries, oldest first.
     pub deliveries: Vec<PastDelivery>,
@@ -174,7 +178,11 @@ impl State {
             self.releases.note_new_plan(entry.version);
         }
         self.steering.apply(entry);
-        self.releases.apply(entry);
+        self.own_stages.apply(entry);
+        // A stage that is only signed again does not show that the fleet has moved on from a recall.
+        if entry.basis.own_stage.as_ref().is_none_or(|stage| !stage.is_repeat) {
+            self.releases.apply(entry);
+        }
         self.exposures.note_rollbacks(&self.releases.rollbacks);
         self.exposures.recalled.extend(matches!(entry.action, Withdrawn { .. }).then_some(entry.version));
         if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {

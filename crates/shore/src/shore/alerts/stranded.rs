@@ -45,19 +45,4 @@ impl Shore {
             _ => Ok(()),
         }
     }
-
-    /// A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. It does
-    /// not sign them again by itself: the rotation may be meant to stop whoever ordered them.
-    pub(crate) fn voided_stage(&self) -> Option<Alert> {
-        let ledger = self.node.ledger_of(self.track);
-        let on_trial = ledger.on_trial().map(|(release, _)| release.version);
-        let is_narrowed = |release: &&Release| {
-            let facts = self.state.track(self.track).releases.of(release.version);
-            release.epoch < ledger.trust().epoch()
-                && facts.is_some_and(|it| it.staged_here_before_amendment > ledger.staged_percent(release))
-        };
-        let mut newest =
-            ledger.live().take_while(|it| Some(it.version) >= on_trial && ledger.is_recent(it.version));
-        newest.find(is_narrowed).map(|release| Alert::StageVoided(release.version))
-    }
 }

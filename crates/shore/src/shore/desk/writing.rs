@@ -43,6 +43,7 @@ impl Shore {
     /// Enters a record that shore has just signed. The record spreads once its entry is committed.
     pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
         let (mut entry, ticket) = (self.entry_for(&record, by, Some(ticket)), Some(ticket));
+        entry.basis.own_stage = self.own_stage(&record);
         let is_lone_stage = self.cluster.is_none() && matches!(record.content, Content::Stage(_));
         if is_lone_stage && by == Author::Shore {
             // A pause must be able to overtake this stage. So the stage stays inside its entry until that is committed,

@@ -6,6 +6,7 @@
 mod bookmark;
 mod restore;
 mod second_place;
+mod voided_stages;
 mod withdrawals;
 
 use std::collections::BTreeSet;
@@ -35,6 +36,7 @@ pub(crate) struct Recovery {
     sought: Option<Position>,
     /// The tracks whose rollouts have been begun or resumed in this run.
     ordered: BTreeSet<TrackName>,
+    repeats: voided_stages::Repeats,
 }
 
 impl Recovery {
@@ -50,6 +52,7 @@ impl Recovery {
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
             sought: None,
             ordered: BTreeSet::new(),
+            repeats: Default::default(),
         }
     }
 

@@ -1,0 +1,123 @@
+//! A rotation whose export lacked a stage voids it. Shore signs it again if its own log shows that it confirmed it.
+
+use driftnet_node::wire::{Message, Piece};
+use driftnet_release::*;
+use driftnet_shore::{Alert, AuditAction, Order, Picks, Plan};
+
+use crate::{sea::*, shore_alone::ShoreAlone};
+
+fn next_key() -> Secret<role::Rollout> {
+    Secret::from_seed([9; 32])
+}
+
+/// It keeps the release, if asked to, and no stage.
+fn rotation(keeps_the_release: bool) -> Verified<Record> {
+    let keys = Keys { rollout: next_key().public(), ..FLEET.trust.keys() };
+    let releases = keeps_the_release.then(|| (NEW, RELEASE.release.id())).into_iter().collect();
+    Change::Rotate(Rotation { keys, releases, stages: [].into() }).sign(&FLEET.root, &FLEET.trust).unwrap()
+}
+
+fn hear(shore: &mut ShoreAlone, record: &Record) {
+    shore.receive(Message::Piece(Piece::of(record, FLEET.trust.fleet(), 0)));
+}
+
+fn settle(shore: &mut ShoreAlone) {
+    for _ in 0..5 {
+        shore.meet_a_boat();
+        shore.wait(2);
+    }
+}
+
+fn shore_with_both_keys() -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    shore.restart_with_the_next_key(next_key());
+    settle(&mut shore);
+    shore
+}
+
+fn stage(shore: &mut ShoreAlone, percent: f64) {
+    let plan = Plan { picks: Picks { exclude: names(&[1, 2]), ..Picks::default() }, ..Plan::default() };
+    assert_eq!(shore.order(Order::Stage(plan.staging(NEW, percent))), Some(Ok(())));
+}
+
+/// Narrowest first, as if they were of the first epoch.
+fn stages(shore: &ShoreAlone) -> Vec<Stage> {
+    let stages = shore.node.ledger().stages(&RELEASE.release).iter();
+    let mut stages = Vec::from_iter(stages.map(|it| Stage { epoch: Epoch::FIRST, ..it.clone() }));
+    stages.sort_by_key(|stage| stage.plan.signed_at);
+    stages
+}
+
+fn is_alerted(shore: &ShoreAlone) -> bool {
+    shore.view().alerts.contains(&Alert::StageVoided(NEW))
+}
+
+#[test]
+fn each_has_the_same_boats_and_rules_and_is_signed_once() {
+    let mut shore = shore_with_both_keys();
+    [10.0, 50.0].into_iter().for_each(|percent| stage(&mut shore, percent));
+    let before = stages(&shore);
+    hear(&mut shore, &rotation(true));
+    settle(&mut shore);
+    shore.restart_with_the_next_key(next_key());
+    settle(&mut shore);
+    assert_eq!(stages(&shore), before);
+    let audit = shore.view().audit;
+    assert_eq!(audit.iter().filter(|it| matches!(it.action, AuditAction::Staged { .. })).count(), 4);
+    assert!(!audit.iter().any(|it| it.action == AuditAction::Alerted(Alert::StageVoided(NEW))));
+}
+
+#[test]
+fn a_shore_that_lacks_the_new_key_alerts_until_it_has_it() {
+    let mut shore = ShoreAlone::new();
+    settle(&mut shore);
+    stage(&mut shore, 50.0);
+    shore.submit(&rotation(true));
+    settle(&mut shore);
+    assert!(shore.percent() == 0.0 && is_alerted(&shore));
+    shore.restart_with_the_next_key(next_key());
+    settle(&mut shore);
+    assert!(shore.percent() == 50.0 && !is_alerted(&shore));
+}
+
+#[test]
+fn a_stage_that_shore_only_heard_or_was_handed_stays_void() {
+    let mut shore = shore_with_both_keys();
+    stage(&mut shore, 10.0);
+    hear(&mut shore, &FLEET.stage(&RELEASE.release, 90.0));
+    shore.submit(&FLEET.stage(&RELEASE.release, 100.0));
+    assert_eq!(stages(&shore).len(), 3);
+    shore.submit(&rotation(true));
+    settle(&mut shore);
+    assert_eq!((stages(&shore).len(), shore.percent()), (1, 10.0));
+}
+
+#[test]
+fn so_does_one_of_a_release_that_is_withdrawn_or_rolled_back() {
+    for is_kept in [false, true] {
+        let mut shore = shore_with_both_keys();
+        stage(&mut shore, 50.0);
+        if is_kept {
+            shore.order(Order::Abort(NEW));
+        }
+        shore.submit(&rotation(is_kept));
+        settle(&mut shore);
+        assert!(stages(&shore).is_empty() && !is_alerted(&shore));
+    }
+}
+
+#[test]
+fn a_paused_version_gets_its_stage_back_once_it_is_resumed() {
+    let mut shore = shore_with_both_keys();
+    shore.order(Order::Begin(NEW, gated(NINE_CANARIES)));
+    settle(&mut shore);
+    shore.order(Order::Pause(NEW));
+    let before = stages(&shore);
+    assert_eq!(before.len(), 1);
+    shore.submit(&rotation(true));
+    settle(&mut shore);
+    assert!(stages(&shore).is_empty() && is_alerted(&shore));
+    shore.order(Order::Resume(NEW));
+    settle(&mut shore);
+    assert!(stages(&shore) == before && !is_alerted(&shore));
+}
