@@ -5,6 +5,7 @@
 
 mod amendment;
 mod bounded;
+mod branch;
 mod chunk;
 mod code;
 mod declaration;
@@ -33,6 +34,7 @@ pub mod signature_cache;
 mod signed;
 mod slice;
 mod source;
+mod split_report;
 mod stage;
 mod summary;
 mod testimony;
@@ -43,6 +45,7 @@ mod voucher;
 mod warrant;
 
 pub use amendment::{Amendment, Change, Keys};
+pub use branch::Branch;
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};
@@ -74,6 +77,7 @@ pub use rotation::Rotation;
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range, places};
+pub use split_report::SplitReport;
 pub use stage::{Audience, RetryOrder, Stage};
 pub use summary::Summary;
 pub use testimony::Testimony;

@@ -62,7 +62,7 @@ pub struct Trust {
     charter: Charter,
     factory: Release,
     bytes: Bytes,
-    chain: Vec<(RecordId, Arc<Amendment>)>,
+    pub(crate) chain: Vec<(RecordId, Arc<Amendment>)>,
     /// Those that stand, oldest first.
     pub(crate) declared: Vec<Arc<Declared>>,
 }

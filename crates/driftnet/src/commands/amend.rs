@@ -14,7 +14,13 @@ use driftnet_node::{Ledger, Withdrawal};
 use driftnet_release::{BoatId, Change, Public, Role, Roster, SigningKey, Subject, TrackName, Version, role};
 use serde_json::json;
 
-use super::{Format, carry, certify, fleet::Fleet, introduced::PublishedFiles, list, shores::ShoreNames};
+use super::{
+    Format, carry, certify,
+    fleet::{CatchUp, Fleet},
+    introduced::PublishedFiles,
+    list,
+    shores::ShoreNames,
+};
 use crate::{
     identity::{self, Nameplate, random_seed},
     keys::{Key, NewKeys, UsedKeys},
@@ -81,13 +87,7 @@ enum KeyRole {
 
 impl Rotate {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet)?;
-        for records in &self.records {
-            // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
-            fleet.ledgers = carry::read_records(records, None)
-                .and_then(|_| carry::read_records(records, Some(fleet.ledgers)))
-                .with_context(|| format!("cannot use {}", records.display()))?;
-        }
+        let mut fleet = Fleet::open(&self.fleet)?.with_exports(&self.records)?;
         let root = fleet.root_key()?;
         let mut named = self.withdraw.iter().filter_map(|(track, _)| *track).chain(self.track);
         named.try_for_each(|track| fleet.ledgers.of(track).map(drop))?;
@@ -223,11 +223,13 @@ pub struct Revoke {
     /// The boats to shut out for good. `shore` shuts out the present shore station
     #[arg(required = true)]
     names: Vec<String>,
+    #[command(flatten)]
+    catch_up: CatchUp,
 }
 
 impl Revoke {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet)?;
+        let mut fleet = Fleet::open(&self.fleet)?.with_exports(&self.catch_up.records)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
         let (shore_named, names): (Vec<_>, Vec<_>) =
             self.names.iter().partition(|&name| *name == Nameplate::shore().name);

@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::{
     Format,
-    fleet::{Fleet, FleetArgs},
+    fleet::{CatchUp, Fleet, FleetArgs},
     shores::ShoreNames,
     terminal::bar,
 };
@@ -55,6 +55,8 @@ pub struct Enrol {
     /// Tell a fleet that is at sea, by an amendment. Once there is any amendment, this is always done
     #[arg(long)]
     announce: bool,
+    #[command(flatten)]
+    catch_up: CatchUp,
 }
 
 struct Recruit {
@@ -70,7 +72,7 @@ impl Recruit {
 
 impl Enrol {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet.fleet)?;
+        let mut fleet = Fleet::open(&self.fleet.fleet)?.with_exports(&self.catch_up.records)?;
         let roster = fleet.roster()?;
         let so_far: Vec<_> = roster.ever_enrolled(fleet.trust()).cloned().collect();
         let mut enrolled = self.finish_earlier(&fleet, &so_far)?;

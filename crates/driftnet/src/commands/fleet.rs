@@ -177,6 +177,13 @@ pub struct FleetArgs {
     pub link: bool,
 }
 
+#[derive(Args)]
+pub struct CatchUp {
+    /// A fresh `driftnet export`, from which an old copy of the fleet's folder learns the amendments that it lacks
+    #[arg(long, value_name = "FILE")]
+    pub records: Vec<PathBuf>,
+}
+
 /// The fleet's folder, which is locked while it is open, so that two commands cannot hand out one number, or sign two
 /// amendments for one place.
 pub struct Fleet {
@@ -199,6 +206,17 @@ impl Fleet {
             format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
         })?;
         Ok(Self { folder, ledgers, frame_key, factory, root_key: OnceLock::new() })
+    }
+
+    /// Adds the records of these exports. Their amendments and declarations are kept by the next [`save`](Self::save).
+    pub fn with_exports(mut self, exports: &[PathBuf]) -> Result<Self> {
+        for export in exports {
+            // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
+            self.ledgers = carry::read_records(export, None)
+                .and_then(|_| carry::read_records(export, Some(self.ledgers)))
+                .with_context(|| format!("cannot use {}", export.display()))?;
+        }
+        Ok(self)
     }
 
     pub fn trust(&self) -> &Trust {

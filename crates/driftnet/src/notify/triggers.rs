@@ -290,6 +290,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::TokensSuspended
             | Alert::Stuck(_)
             | Alert::UnknownBoats
+            | Alert::Split
             | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::UnrecordedRollback(_)) => Kind::Recalled,

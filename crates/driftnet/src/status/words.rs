@@ -139,6 +139,7 @@ pub fn alert(alert: &Alert) -> String {
             "See to that shore, its etcd member and its link. `driftnet status` there says more"
         }
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
+        Alert::Split => "See “The fleet has split” in the runbook",
         Alert::UnknownBoats => {
             "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
         }
@@ -176,6 +177,7 @@ fn trouble(alert: &Alert) -> String {
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
         Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
+        Alert::Split => "some boats follow amendments that contradict shore's, and may get no release".into(),
         Alert::UnknownBoats => "shore has heard of boats that its roster lacks, and cannot watch them".into(),
     }
 }

@@ -134,6 +134,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
         ("shore", count(|alert| matches!(alert, Alert::Shore { .. }))),
         ("unknown_boats", count(|alert| *alert == Alert::UnknownBoats)),
+        ("split", count(|alert| *alert == Alert::Split)),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
     ];
     out.gauges("alerts", "What needs the operator. `driftnet status` says more", "reason", reasons);

@@ -27,6 +27,7 @@ mod a_radio_works_or_doctor_says_why;
 mod a_replay_diverts_no_frames;
 mod a_rollback_says_what_it_changes;
 mod a_rotation_erases_nothing;
+mod a_split_fleet;
 mod a_stuck_boat_tries_again;
 mod a_thief_cannot_block_recovery;
 mod a_token_can_do_only_its_part;

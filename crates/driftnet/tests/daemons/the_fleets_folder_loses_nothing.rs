@@ -172,3 +172,14 @@ fn an_old_copy_splits_off_no_boat_that_has_missed_the_newer_amendment() {
     let import = harbour.run("import later --config coot/driftnet.toml");
     assert!(import.status.success(), "the boat takes shore's records");
 }
+
+#[test]
+fn an_old_copy_catches_up_from_an_export() {
+    for (late, boats) in [("revoke brant", 1), ("enrol --out . dunlin", 3)] {
+        let harbour = with_an_old_copy("revoke auk");
+        harbour.at_shore("export later --records-only");
+        harbour.ok(&format!("{late} --fleet old --records later"));
+        harbour.at_shore("import old/amendments");
+        assert_eq!(harbour.status("shore")["fleet"]["boats"].as_array().unwrap().len(), boats);
+    }
+}

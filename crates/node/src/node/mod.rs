@@ -9,6 +9,7 @@ mod saving;
 mod second;
 mod spare_models;
 mod spares;
+mod split;
 mod status;
 mod summaries;
 mod tracks;
@@ -458,6 +459,7 @@ impl Node {
             });
         }
         self.review_reports();
+        self.report_split();
         self.log_sender.review(&self.cx, &self.interface, &mut self.out, &self.router);
     }
 }

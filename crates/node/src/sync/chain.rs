@@ -1,7 +1,7 @@
 //! Amendments can be verified only in order, and a revocation is as large as 30 frames. So they are left out of
 //! inventories and listed apart, with their places, and a boat fetches only the one that it needs next.
 
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Trust};
 
 use crate::{
     context::Context,
@@ -41,7 +41,17 @@ pub(super) struct Listing {
 impl Listing {
     /// The amendment that this boat needs next, if the listing has it.
     pub fn next(&self, ledgers: &Ledgers) -> Option<RecordTag> {
-        let at = ledgers.trust().changes().count().checked_sub(self.first as usize)?;
-        self.tags.get(at).copied().filter(|&tag| ledgers.record(tag).is_none())
+        self.after(ledgers.trust()).filter(|&tag| ledgers.record(tag).is_none())
+    }
+
+    /// The amendment that is listed for the place after this chain's last.
+    pub fn after(&self, trust: &Trust) -> Option<RecordTag> {
+        self.tags.get(trust.links().len().checked_sub(self.first as usize)?).copied()
+    }
+
+    /// The first place for which the listing has another amendment than this chain.
+    pub fn fork_with(&self, trust: &Trust) -> Option<u32> {
+        let mut pairs = trust.links().skip(self.first as usize).zip(&self.tags);
+        pairs.position(|(own, &listed)| listed != own.into()).map(|at| self.first + at as u32)
     }
 }

@@ -15,6 +15,7 @@ mod partials;
 mod reminders;
 mod replies;
 mod rollbacks;
+mod split;
 mod swarm;
 mod timers;
 mod waking;
@@ -34,6 +35,7 @@ use self::{
     reminders::Reminders,
     replies::Replies,
     rollbacks::{Burst, InHellos},
+    split::Split,
     swarm::ManifestSwarm,
     waking::Waking,
 };
@@ -76,6 +78,7 @@ pub(crate) struct Gossip {
     in_hellos: InHellos,
     witnesses: Witnesses,
     pub waking: Waking,
+    pub split: Split,
 }
 
 /// Whether this boat must list a new release's records, however many neighbours have done so. It may be the only boat that
@@ -115,6 +118,7 @@ impl Gossip {
             in_hellos: InHellos::new(cx),
             witnesses,
             waking: Waking::new(cx.now),
+            split: Split::default(),
         }
     }
 
@@ -156,6 +160,7 @@ impl Gossip {
         self.urgent_until = cx.now + timers::URGENT_TIME;
         if let Content::Amendment(_) = record.content {
             self.waking.note_amendment(cx.now);
+            self.split.note_amendment(cx.now);
             self.chain
                 .take()
                 .into_iter()
@@ -241,7 +246,8 @@ impl Gossip {
         ledgers: &Ledgers,
         listing: chain::Listing,
     ) {
-        let Some(tag) = listing.next(ledgers) else { return };
+        let of_another_branch = self.split.hear_listing(cx.now, ledgers.trust(), &listing);
+        let Some(tag) = of_another_branch.or_else(|| listing.next(ledgers)) else { return };
         if self.partials.has_begun(tag) {
             self.fetcher.begun.offered(cx, interface, listing.sender, tag);
         } else {
@@ -357,11 +363,22 @@ impl Gossip {
         sender: BoatId,
         piece: &Piece,
     ) -> Option<Verified<Record>> {
+        // A liar can list a true record as another branch's, so this station's own chain is always asked first.
+        let chains =
+            Vec::from_iter([ledgers.trust()].into_iter().chain(self.split.chains_before(piece.record)));
         let gain = match piece.count {
-            1 => Gain::Record(ledgers.trust().verify(piece.bytes.clone()).ok()?),
-            _ => self.partials.add(ledgers.trust(), piece)?,
+            1 => Gain::Record(chains.iter().find_map(|trust| trust.verify(piece.bytes.clone()).ok())?),
+            _ => self.partials.add(&chains, piece)?,
         };
+        let is_foreign =
+            |record: &Record| chains.len() > 1 && chains[0].verify(record.bytes.clone()).is_err();
         match gain {
+            Gain::Record(record) if is_foreign(&record) => {
+                self.fetcher.abandon(record.id.into());
+                self.split.hear_amendment(cx.now, ledgers.trust(), &record.bytes);
+                let listing = self.chain.take()?;
+                self.follow_chain(cx, interface, ledgers, listing);
+            }
             Gain::Record(record) if ledgers.is_worth_having(&record) => return Some(record),
             Gain::Record(record) => self.fetcher.abandon(record.id.into()),
             Gain::Refused(tag) => self.fetcher.abandon(tag),

@@ -52,12 +52,12 @@ impl Partials {
         self.0.retain(|partial| partial.record != record);
     }
 
-    /// `None` if the piece is false, or is here already.
-    pub fn add(&mut self, trust: &Trust, piece: &Piece) -> Option<Gain> {
+    /// `None` if the piece is false by each of these chains of amendments, or is here already.
+    pub fn add(&mut self, chains: &[&Trust], piece: &Piece) -> Option<Gain> {
         let slice = Slice::open(piece.number, piece.count, &piece.bytes)?;
         let (record, tag) =
             (slice.record, Some(RecordTag::from(slice.record)).filter(|&tag| tag == piece.record)?);
-        let at = self.place_for(trust, &slice)?;
+        let at = chains.iter().find_map(|trust| self.place_for(trust, &slice))?;
         let partial = &mut self.0[at];
         let Entry::Vacant(place) = partial.pieces.entry(slice.number) else { return None };
         place.insert((piece.clone(), piece.bytes.slice(piece.bytes.len() - slice.chunk.len()..)));
@@ -65,7 +65,8 @@ impl Partials {
         if partial.count == Some(partial.pieces.len()) {
             let chunks = || partial.pieces.values().map(|(_, chunk)| chunk);
             let mut joined = partial.signatures.values().map(|signature| Slice::join(chunks(), signature));
-            let verified = joined.find_map(|bytes| trust.verify(bytes).ok());
+            let verified =
+                joined.find_map(|bytes| chains.iter().find_map(|trust| trust.verify(bytes.clone()).ok()));
             self.forget(record);
             return Some(verified.map_or(Gain::Refused(tag), Gain::Record));
         }

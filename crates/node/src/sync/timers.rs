@@ -78,3 +78,10 @@ pub(super) const MAX_VOLLEY_SLOT_WAIT: Duration = millis(1600);
 pub(super) const REPEAT_TIME: Duration = seconds(6);
 /// The shortest time between the draws for those repeats.
 pub(super) const REPEAT_INTERVAL: Duration = millis(50);
+
+/// A branch of the amendments is followed for this long after it last grew, whatever other branch is listed.
+pub(super) const BRANCH_PATIENCE: Duration = Duration::from_secs(60);
+/// After a new amendment, a neighbour on another branch has this long to act on it before shore is told.
+pub(super) const SPLIT_SETTLING: Duration = Duration::from_secs(30);
+/// Shore's alert outlasts several of these, so that a lost report does not end it.
+pub(super) const SPLIT_REPORT_INTERVAL: Duration = Duration::from_secs(180);

@@ -32,7 +32,9 @@ impl Records {
     }
 
     pub fn handle_record(&mut self, now: Time, node: &mut Node, bytes: Bytes) {
-        let Ok(record) = node.ledgers().trust().verify(bytes) else { return };
+        let Ok(record) = node.ledgers().trust().verify(bytes.clone()) else {
+            return node.hear_refused(now, &bytes);
+        };
         self.known.iter_mut().for_each(|known| _ = known.insert(record.id.into()));
         self.has_listed &= node.has_room_for_records();
         node.hear_record(now, record);

@@ -43,6 +43,8 @@ pub enum Alert {
     TokensSuspended,
     /// Shore has had a report from a boat that its roster lacks.
     UnknownBoats,
+    /// Some station follows amendments that contradict shore's.
+    Split,
 }
 
 impl Alert {

@@ -29,7 +29,7 @@ mod view;
 
 use driftnet_base::Time;
 use driftnet_node::{Node, Notice, Output, Outputs, Settings};
-use driftnet_release::{BoatId, Report, TrackName};
+use driftnet_release::{BoatId, Report, SplitReport, TrackName, Verified};
 use driftnet_store::Contents;
 
 use self::{
@@ -91,6 +91,8 @@ pub struct Shore {
     summary_due_since: Option<Time>,
     /// The last boat that was heard of and that the roster lacked.
     stranger: Option<BoatId>,
+    /// The last word of a station on another branch of the amendments, and when it came.
+    split: Option<(Time, Verified<SplitReport>)>,
 
     /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
     track: TrackName,
@@ -155,6 +157,7 @@ impl Shore {
             judging: Judging::new(now, unix_s),
             look_at: now,
             stranger: None,
+            split: None,
             track: TrackName::DEFAULT,
             other_tracks: OtherTracks::new(),
         };
@@ -206,6 +209,7 @@ impl Shore {
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     self.note_stranger(&bytes);
+                    self.note_split(&bytes);
                     return self.handle_log_piece(&bytes);
                 };
                 self.answers.note(&report);

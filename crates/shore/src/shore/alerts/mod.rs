@@ -2,6 +2,7 @@
 
 mod no_fallback;
 mod recalls;
+mod split;
 mod stranded;
 mod strangers;
 
@@ -34,6 +35,7 @@ impl Shore {
             self.voided_stage(),
             self.token_alert(),
             self.unknown_boats(),
+            self.split_alert(now),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.lacks_rollout_key().then_some(Alert::NoRolloutKey),
             self.signer_failure().map(|why| Alert::SignerFails(why.into())),
