@@ -21,6 +21,7 @@ GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, INSTALLED}
 GOSSIP |= {INSTALLED_ON_TRACKS, SUMMARY, OLDER_INVENTORY, ROLLBACK_HASH}
 # Kinds of signed statement.
 MANIFEST, PLAIN_STAGE, ROLLBACK, AMENDMENT, TALK, STAGE = 3, 4, 5, 16, 21, 24
+UNIQUE_CHARTER = 70
 STAGES = PLAIN_STAGE, STAGE
 
 
@@ -40,8 +41,9 @@ class Keys:
 
     @cached_property
     def fleet(self) -> bytes:
-        """Only a run whose root key is a file can ask for this."""
-        return blake3(signing_key(self.folder / "root.key").public_key().public_bytes_raw()).digest()
+        """The charter begins with its kind, the fleet's random number and the first root key."""
+        charter = (self.folder / "factory/charter.a").read_bytes()
+        return blake3(charter[1:65] if charter[0] == UNIQUE_CHARTER else charter[1:33]).digest()
 
     def open(self, datagram):
         """The body, or None if it is not sealed under the founding key."""

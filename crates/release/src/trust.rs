@@ -15,7 +15,7 @@ use crate::{
     signed::{self, Statement, kind},
 };
 
-/// A fleet is known by its first root key.
+/// A fleet is known by its first root key and a random number. One that 0.3.0 or an earlier program made has no number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FleetId(pub Hash);
 
@@ -47,12 +47,54 @@ impl Charter {
     /// Over a year of weekly releases. A wiped boat fetches that many in about half a minute.
     pub const HISTORY: u16 = 64;
 
-    pub fn fleet(&self) -> FleetId {
+    /// Founds a fleet that no other shares a record with, even if it has the same keys. `number` must be random.
+    pub fn sign_unique<K: SigningKey<role::Root>>(
+        &self,
+        number: [u8; 32],
+        root: &K,
+    ) -> Result<Trust, K::Error> {
+        let unique = UniqueCharter { charter: self.clone(), number };
+        Ok(Trust::from_bytes(signed::sign_with(&unique, root, unique.fleet())?)?)
+    }
+
+    /// Founds the one fleet that is known by this root key alone.
+    pub fn sign<K: SigningKey<role::Root>>(&self, root: &K) -> Result<Trust, K::Error> {
+        Ok(Trust::from_bytes(signed::sign_with(self, root, self.fleet())?)?)
+    }
+
+    fn fleet(&self) -> FleetId {
         FleetId(Hash::of(self.root.as_bytes()))
     }
 
-    pub fn sign<K: SigningKey<role::Root>>(&self, root: &K) -> Result<Trust, K::Error> {
-        Ok(Trust::from_bytes(signed::sign_with(self, root, self.fleet())?)?)
+    /// Reads a charter of either kind, and returns it with its fleet and its name.
+    fn verify(bytes: &[u8]) -> Result<(Self, FleetId, Hash), VerifyError> {
+        if let Ok(claimed) = signed::peek::<UniqueCharter>(bytes) {
+            let (unique, name) =
+                signed::verify::<UniqueCharter>(bytes, &claimed.charter.root, claimed.fleet())?;
+            return Ok((unique.charter, claimed.fleet(), name));
+        }
+        let claimed: Self = signed::peek(bytes)?;
+        let (charter, name) = signed::verify(bytes, &claimed.root, claimed.fleet())?;
+        Ok((charter, claimed.fleet(), name))
+    }
+}
+
+/// A key in an HSM may found several fleets, such as one for trials. Every signature covers the fleet's identity, so the
+/// number keeps their records apart.
+#[derive(Serialize, Deserialize)]
+struct UniqueCharter {
+    number: [u8; 32],
+    charter: Charter,
+}
+
+impl Statement for UniqueCharter {
+    const KIND: u8 = kind::UNIQUE_CHARTER;
+    type Signer = role::Root;
+}
+
+impl UniqueCharter {
+    fn fleet(&self) -> FleetId {
+        FleetId(Hash::of(&[self.number, *self.charter.root.as_bytes()].concat()))
     }
 }
 
@@ -60,6 +102,7 @@ impl Charter {
 #[derive(Clone, Debug)]
 pub struct Trust {
     charter: Charter,
+    fleet: FleetId,
     factory: Release,
     bytes: Bytes,
     pub(crate) chain: Vec<(RecordId, Arc<Amendment>)>,
@@ -70,8 +113,7 @@ pub struct Trust {
 impl Trust {
     /// A charter vouches for itself, so `bytes` must come from provisioning and never from the air.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, VerifyError> {
-        let claimed: Charter = signed::peek(&bytes)?;
-        let (charter, name) = signed::verify::<Charter>(&bytes, &claimed.root, claimed.fleet())?;
+        let (charter, fleet, name) = Charter::verify(&bytes)?;
         charter.factory.validate()?;
         let manifest = Manifest {
             version: Version::FACTORY,
@@ -82,6 +124,7 @@ impl Trust {
         };
         Ok(Self {
             charter,
+            fleet,
             factory: Release::new(ReleaseId(name), TrackName::DEFAULT, Verified(manifest)),
             bytes,
             chain: Vec::new(),
@@ -99,7 +142,7 @@ impl Trust {
     }
 
     pub fn fleet(&self) -> FleetId {
-        self.charter.fleet()
+        self.fleet
     }
 
     /// The default track's version 1: always kept, and never rolled back.

@@ -36,6 +36,7 @@ pub fn run(input: &[u8]) {
         assert!(boat.node.status().held_for_s <= Hold::LONGEST_S.into());
     }
     let _ = Question::verify(&statement, ledger.trust());
+    let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -60,7 +61,7 @@ pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3 | 41) => 2,
         Some(4 | 5 | 24 | 30 | 22 | 42 | 43 | 50) => 3,
-        Some(19 | 25 | 44 | 51) => 101,
+        Some(19 | 25 | 44 | 51 | 72) => 101,
         Some(23) => 100,
         _ => 1,
     };
@@ -126,6 +127,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         LogPiece::cut(b"started\n", BoatId(1), 1, &boat_key(BoatId(1)), trust).remove(0),
         LICENCE.clone(),
         trust.bytes().clone(),
+        trust.charter().sign_unique([5; 32], &FLEET.root).unwrap().bytes().clone(),
+        SplitReport::sign(BoatId(1), &boat_key(BoatId(1)), trust),
         roster().sign(&FLEET.root, trust),
         report(),
     ];

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.outcome import until
-from harness.setting import FLEET, TOP, program_at
+from harness.setting import FLEET, RELEASED, TOP, program_at
 
 
 @dataclass
@@ -30,9 +30,9 @@ class Done:
         return f"exit {self.code} ({last_line})"
 
 
-def run(*words: object, at: str = "shore") -> Done:
+def run(*words: object, at: str = "shore", program: str = "") -> Done:
     ended = subprocess.run(
-        [str(word) for word in (program_at(at), *words)],
+        [str(word) for word in (program or program_at(at), *words)],
         cwd=TOP / at,
         timeout=240,
         capture_output=True,
@@ -47,6 +47,11 @@ def must(*words: object, **options: Any) -> Done:
     done = run(*words, **options)
     assert done.code == 0, f"`{words[0]}` gave {done}"
     return done
+
+
+def new_fleet(first: Path, *options: object) -> None:
+    """The released program makes the fleet, if there is one, since it cannot read a later charter."""
+    must("new-fleet", FLEET, "--model", first, *options, at=".", program=RELEASED)
 
 
 def office(*words: object) -> Done:

@@ -5,11 +5,11 @@ import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness.commands import must, office
+from harness.commands import new_fleet, office
 from harness.daemons import kill, start
 from harness.models import model
 from harness.network import ports
-from harness.setting import FLEET, TOP
+from harness.setting import TOP
 
 # The two ends of a lone shore's backhaul.
 TAKES_GATEWAYS = '[backhaul]\nlisten = "127.0.0.1:7475"\n'
@@ -17,7 +17,7 @@ GATEWAY = '[backhaul]\nshores = ["127.0.0.1:7475"]\n'
 
 
 def make_stations(boats: list[str], first: Path, *options: object) -> None:
-    must("new-fleet", FLEET, "--model", first, *options, at=".")
+    new_fleet(first, *options)
     office("enrol", "--out", TOP, *boats)
     office("new-shore", "--out", "shore")
 

@@ -5,7 +5,7 @@ Each shore has a network of its own, with one cable to the radio and one to the 
 import json
 import time
 
-from harness.commands import must, office
+from harness.commands import new_fleet, office
 from harness.daemons import start
 from harness.detectors import SCORED_BY_MODEL
 from harness.etcd import HOSTS, start_members
@@ -13,7 +13,7 @@ from harness.fleets import config, radio_table
 from harness.models import retrained
 from harness.network import own_network, shell
 from harness.outcome import until
-from harness.setting import FLEET, TOP
+from harness.setting import TOP
 from harness.status import all_have_scores, status
 
 SHORES = tuple(HOSTS)
@@ -61,7 +61,7 @@ def leader() -> str | None:
 def scored_shores(*boats: str) -> None:
     """Returns once a shore leads, and every boat has reported the score of its model."""
     _lay_cables()
-    must("new-fleet", FLEET, "--model", retrained("v1"), at=".")
+    new_fleet(retrained("v1"))
     office("enrol", "--out", TOP, *boats)
     radios.update({name: f"{_NETS[RADIO]}.254:{port}" for port, name in enumerate(boats, 22001)})
     tables = dict.fromkeys(boats, SCORED_BY_MODEL)

@@ -74,7 +74,7 @@ impl NewFleet {
             factory,
             history: self.history,
         };
-        let trust = charter.sign(&root)?;
+        let trust = charter.sign_unique(random_seed(), &root)?;
 
         let disk = RealDisk::new(folder.path().join(FACTORY));
         busy("Copying the model", || Store::provision(&disk, &trust, &model.files))?;

@@ -257,3 +257,19 @@ fn a_rollback_goes_on_to_the_next_shore_if_the_first_cannot_sign_it() {
         harbour.wait_for("auk", "heard_rollback", 2);
     }
 }
+
+#[test]
+fn two_fleets_with_the_same_keys_take_none_of_each_others_records() {
+    let mut harbour = Harbour::empty(&["auk", "brant"]);
+    let outside =
+        |role| format!("--{role}-public {role}.pub --{role}-signer {}", harbour.make_signing_command(role));
+    let keys = ["root", "release", "rollout"].map(outside).join(" ");
+    launch(&mut harbour, &keys);
+    harbour.ok(&format!("new-fleet trial --model model1 {keys}"));
+    harbour.ok("enrol --fleet trial --out . dinghy");
+    harbour.ok("revoke --fleet trial dinghy");
+    harbour.ok("new-track sorter --fleet trial --model model1");
+    for file in ["trial/amendments", "trial/sorter.track"] {
+        harbour.refused(&format!("import {file} {SHORE}"), &["not signed by this fleet's root key"]);
+    }
+}
