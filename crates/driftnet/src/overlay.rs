@@ -60,7 +60,11 @@ impl Overlay {
 
     /// Applies the release that the boat's daemon last ran on, if there is one.
     pub fn apply_current(own: Config) -> Result<Config> {
-        let folder = own.on_track(own_tracks::track_of(Kind::Config)).current();
+        Self::apply_in(&own.on_track(own_tracks::track_of(Kind::Config)).current(), own)
+    }
+
+    /// Applies the release that is built in this folder, if there is one.
+    pub fn apply_in(folder: &Path, own: Config) -> Result<Config> {
         let mut files = fs::read_dir(folder).into_iter().flatten().flatten();
         let Some(file) = files.find(|file| file.file_name() != own_tracks::PLACEHOLDER) else {
             return Ok(own);

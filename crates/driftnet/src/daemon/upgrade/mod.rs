@@ -14,6 +14,7 @@ mod detectors;
 mod handover;
 mod history;
 mod launcher;
+mod limits;
 mod proof;
 mod silence;
 
@@ -56,6 +57,7 @@ pub struct Upgrader {
     /// The good releases that the launcher has dropped, since it remembers only two of each kind.
     displaced: Vec<Release>,
     boat: BoatId,
+    config: Config,
     /// This, `silence` and `history` are there only under the launcher.
     kept_slots: Option<Sender<Vec<KeptSlot>>>,
     /// Set until the launcher has kept the slot on trial.
@@ -114,6 +116,7 @@ impl Upgrader {
             displaced,
             history,
             boat,
+            config: config.clone(),
             proof,
             detectors: Detectors::new(config, metrics),
             calls: BTreeMap::new(),
@@ -384,11 +387,9 @@ impl Upgrader {
             && !self.puts_off_repeat(now, node, &slot);
         node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
-            let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
-                .map(|usual| node.radio().stretched(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
             self.note_trial(node, &slot);
-            self.tell(ToLauncher::Try(Trial { slot, contact_s, limit_s }));
+            self.tell(ToLauncher::Try(limits::trial_of(slot, &call.folder, &self.config)));
             self.end(now, node);
         }
     }

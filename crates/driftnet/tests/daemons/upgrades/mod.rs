@@ -3,6 +3,7 @@
 
 mod a_boat_goes_back;
 mod a_boat_keeps_what_it_has_earned;
+mod a_cap_sent_by_radio_passes_its_trial;
 mod a_fleet_upgrades_itself;
 mod a_good_config_is_not_lost_with_another;
 mod a_power_cut_strands_no_boat;
