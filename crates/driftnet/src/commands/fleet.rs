@@ -21,7 +21,7 @@ use driftnet_release::{
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, new_model::NewModel, shores::ShoreNames, terminal::busy};
+use super::{Format, carry, new_model::NewModel, shores::ShoreNames, signed_here, terminal::busy};
 use crate::{
     BundleReader, BundleWriter, config,
     data::Data,
@@ -205,6 +205,7 @@ impl Fleet {
         let ledgers = read_amendments(&folder, &factory.contents.trust).with_context(|| {
             format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
         })?;
+        let ledgers = signed_here::caught_up(&ledgers).unwrap_or(ledgers);
         Ok(Self { folder, ledgers, frame_key, factory, root_key: OnceLock::new() })
     }
 
@@ -271,6 +272,7 @@ impl Fleet {
     pub fn save(&self) -> Result<()> {
         let bundle = BundleWriter::new(Vec::new(), self.ledgers.main())?.finish()?;
         files::replace(&self.folder.join(AMENDMENTS), &bundle).map_err(files::in_last_step)?;
+        signed_here::remember(self.trust(), &bundle);
         let count = format!("{}\n", count_signed(self.trust()));
         // The amendment is made all the same.
         if let Err(error) = files::replace(&self.folder.join(AMENDED), count.as_bytes()) {

@@ -32,6 +32,7 @@ mod review;
 pub(crate) mod rollout;
 mod rules;
 mod shores;
+mod signed_here;
 pub mod slot;
 pub(crate) mod stage;
 mod station;

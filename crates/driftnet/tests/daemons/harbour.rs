@@ -49,7 +49,8 @@ impl Harbour {
         static HARBOURS: AtomicU16 = AtomicU16::new(0);
         Self {
             group: Group::new().unwrap(),
-            environment: BTreeMap::new(),
+            // Each command runs as if on a computer that has signed nothing before.
+            environment: [("XDG_STATE_HOME", "/dev/null".into())].into(),
             daemons: BTreeMap::new(),
             stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
             number: HARBOURS.fetch_add(1, Ordering::Relaxed),

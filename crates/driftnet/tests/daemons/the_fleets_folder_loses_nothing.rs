@@ -183,3 +183,34 @@ fn an_old_copy_catches_up_from_an_export() {
         assert_eq!(harbour.status("shore")["fleet"]["boats"].as_array().unwrap().len(), boats);
     }
 }
+
+/// One computer has signed `since` in `fleet/`, and will sign in `old/`.
+fn on_one_computer(since: &str) -> Harbour {
+    let mut harbour = Harbour::new(&["auk", "brant", "coot"]);
+    harbour.environment.insert("XDG_STATE_HOME", harbour.path("state").display().to_string());
+    harbour.start("shore");
+    harbour.copy("fleet", "old");
+    harbour.at_shore("export records --records-only");
+    assert!(!harbour.warnings(&format!("{since} --fleet fleet")).contains("old copy"));
+    harbour.at_shore("import fleet/amendments");
+    harbour
+}
+
+#[test]
+fn an_old_copy_goes_on_from_what_its_computer_has_signed() {
+    for (since, late) in
+        [("revoke auk", "revoke brant"), ("label auk --add north", "label brant --add north")]
+    {
+        let harbour = on_one_computer(since);
+        assert!(harbour.warnings(&format!("{late} --fleet old")).contains("old copy"));
+        harbour.at_shore("import old/amendments");
+        assert!(harbour.warnings("revoke coot --fleet fleet").contains("old copy"));
+        harbour.at_shore("import fleet/amendments");
+    }
+}
+
+#[test]
+fn and_signs_nothing_with_a_root_key_that_was_retired_there() {
+    let harbour = on_one_computer("rotate root --records records");
+    harbour.refused("revoke brant --fleet old", &["old copy", "retired"]);
+}
