@@ -27,6 +27,8 @@ struct Note<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     true_action: Option<AuditAction>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    later_action: Option<AuditAction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     shown_serial: Option<u64>,
 }
 
@@ -36,6 +38,8 @@ struct Hidden {
     basis: Basis,
     /// Replaces `action`, which is then a stand-in.
     true_action: Option<AuditAction>,
+    /// The same, for a kind that 0.3.0 lacks. That release reads `true_action`, and ignores this field.
+    later_action: Option<AuditAction>,
     /// Replaces `serial`. That field holds the entry's place, since a shore on 0.2.0 sorts by it and counts on from it.
     shown_serial: Option<u64>,
 }
@@ -63,8 +67,17 @@ impl Entry {
     pub(crate) fn to_note(&self) -> Bytes {
         let mut entry = Self { serial: self.position().serial, ..self.clone() };
         let true_action = stand_in(&self.action).map(|it| std::mem::replace(&mut entry.action, it));
+        let later_action =
+            stand_in_for_0_3_0(&self.action).map(|it| std::mem::replace(&mut entry.action, it));
         let shown_serial = (entry.serial != self.serial).then_some(self.serial);
-        let note = Note { format: FORMAT, entry: &entry, basis: &self.basis, true_action, shown_serial };
+        let note = Note {
+            format: FORMAT,
+            entry: &entry,
+            basis: &self.basis,
+            true_action,
+            later_action,
+            shown_serial,
+        };
         serde_json::to_vec(&note).expect("an entry is plain data").into()
     }
 
@@ -89,6 +102,15 @@ fn stand_in(action: &AuditAction) -> Option<AuditAction> {
     Some(AuditAction::Declared { what: what.into(), by: Author::Shore })
 }
 
+fn stand_in_for_0_3_0(action: &AuditAction) -> Option<AuditAction> {
+    let what = match action {
+        AuditAction::Alerted(Alert::Split) => "alert: some boats follow other amendments",
+        AuditAction::Cleared(Alert::Split) => "alert over: some boats follow other amendments",
+        _ => return None,
+    };
+    Some(AuditAction::Declared { what: what.into(), by: Author::Shore })
+}
+
 fn read(json: &[u8]) -> Entry {
     let Ok(envelope) = serde_json::from_slice::<Envelope>(json) else {
         return Entry::new(0, Version::FACTORY, unreadable(json, "it is in no format that Driftnet has had"));
@@ -97,10 +119,15 @@ fn read(json: &[u8]) -> Entry {
         Err(format!("a later release wrote it, in format {}", envelope.format))
     } else {
         serde_json::from_slice(json)
-            .and_then(|Hidden { basis, true_action, shown_serial }| {
+            .and_then(|Hidden { basis, true_action, later_action, shown_serial }| {
                 let entry: Entry = serde_json::from_slice(json)?;
                 let serial = shown_serial.unwrap_or(entry.serial);
-                Ok(Entry { basis, serial, action: true_action.unwrap_or(entry.action), ..entry })
+                Ok(Entry {
+                    basis,
+                    serial,
+                    action: later_action.or(true_action).unwrap_or(entry.action),
+                    ..entry
+                })
             })
             .map_err(|error| error.to_string())
     };
@@ -144,6 +171,14 @@ mod tests {
             assert!(matches!(read_as_0_2_0(&note).action, AuditAction::Declared { .. }));
             assert_eq!(Entry::from_note(&note).action, action);
         }
+    }
+
+    #[test]
+    fn nor_does_one_on_0_3_0() {
+        let note = entry(AuditAction::Alerted(Alert::Split)).to_note();
+        let fields: serde_json::Value = serde_json::from_slice(&note).unwrap();
+        assert!(fields["action"]["declared"].is_object() && fields["true_action"].is_null());
+        assert_eq!(Entry::from_note(&note).action, AuditAction::Alerted(Alert::Split));
     }
 
     #[test]
