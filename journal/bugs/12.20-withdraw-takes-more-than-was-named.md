@@ -15,9 +15,7 @@ still publishing.
 0.2.0, and the rotation has the list already.
 
 **What is left.** A boat that never heard the later release has just what it would have if there were none, so it cannot
-refuse for its sake. A stage that came after the export is still voided under `--withdraw`, with a warning and the alert
-`stage_voided`. That cannot change, for two reasons. The root signed the rotation before the stage existed, so it cannot keep
-it. And `import` cannot refuse, since 0.2.0 tells the operator to add `--withdraw` for this very case, and that must
-still work. `nor_to_lose_a_later_stage` is expected to fail.
+refuse for its sake. We held that a stage which came after the export must stay void too, since the root could not keep it. Shore now
+[signs it again](../430-shore-signs-voided-stages-again.md), which `nor_to_lose_a_later_stage` tests.
 
 **Test.** `withdrawing_a_thiefs_release_is_no_consent_to_lose_a_later_one`.
