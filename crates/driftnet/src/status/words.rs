@@ -151,7 +151,7 @@ pub fn alert(alert: &Alert) -> String {
 pub(super) fn remedy(alert: &Alert) -> &'static str {
     match alert {
         Alert::Recalled(_) => "The audit log says why. Staging a newer version ends this alert",
-        Alert::StageVoided(_) => "Stage it again, or roll it back",
+        Alert::StageVoided(_) => "Resume it if it is paused, stage it again, or roll it back",
         Alert::BytesLost(_) => {
             "Import its bundle and those of its bases, or roll it back and publish its model again"
         }
@@ -176,6 +176,7 @@ pub(super) fn remedy(alert: &Alert) -> &'static str {
             "See to that shore, its etcd member and its link. `driftnet status` there says more"
         }
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
+        Alert::Split => "See “The fleet has split” in the runbook",
         Alert::UnknownBoats => {
             "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
         }
@@ -212,6 +213,7 @@ pub(super) fn trouble(alert: &Alert) -> String {
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
         Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
+        Alert::Split => "some boats follow amendments that contradict shore's, and may get no release".into(),
         Alert::UnknownBoats => "shore has heard of boats that its roster lacks, and cannot watch them".into(),
     }
 }
