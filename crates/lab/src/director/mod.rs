@@ -11,7 +11,10 @@ mod select;
 mod settled;
 mod tracks;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, bail};
 use driftnet_release::TrackName;
@@ -159,6 +162,8 @@ pub struct Director<'a> {
     settled_since: Option<Micros>,
     /// How much the boats with no holder in reach held between them at the last review.
     stranded_hold: f64,
+    /// As of the last review.
+    out_of_reach: BTreeSet<Station>,
 }
 
 pub struct Outcome {
@@ -184,6 +189,7 @@ impl<'a> Director<'a> {
             next_review: 0,
             settled_since: None,
             stranded_hold: 0.0,
+            out_of_reach: BTreeSet::new(),
         };
         scenario.tracks().for_each(|track| director.install(track));
         director
@@ -280,11 +286,13 @@ impl<'a> Director<'a> {
         self.record(now, SHORE, Happening::End);
         self.history.sort_by(|a, b| a.t.total_cmp(&b.t));
         let last_event = self.events.iter().filter_map(|event| event.fired).max();
+        let name = |boat| self.scenario.chart.name(boat).to_owned();
         let drowned = fleet.with_medium(|medium| medium.drowned()).into_iter();
         let ending = Ending {
             hops: self.hops.unwrap_or(0),
             air: fleet.with_medium(|medium| medium.air_use(self.scenario.total_delta())),
-            drowned: drowned.map(|boat| self.scenario.chart.name(boat).to_owned()).collect(),
+            drowned: drowned.map(name).collect(),
+            out_of_reach: self.out_of_reach.iter().copied().map(name).collect(),
             settled_after: self
                 .settled_since
                 .map(|since| since.saturating_sub(last_event.unwrap_or(self.scenario.warm_up.0))),
@@ -301,7 +309,7 @@ impl<'a> Director<'a> {
             knowledge.find_orphans(|station, version| fleet.lacks_manifest(station, version));
         }
         let review = fleet.with_medium(|medium| {
-            let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
+            let mut review = Review { settled: true, ..Review::default() };
             self.tracks().for_each(|track| settled::review(track, medium, &disks, &mut review));
             medium.set_counting(review.delta_moving);
             review
@@ -315,6 +323,7 @@ impl<'a> Director<'a> {
         }
         // Boats may hold a whole delta between them though none has all of it. Then it can still reach them.
         let hold = review.stranded.iter().map(|&(boat, version)| fleet.holds(boat, version)).sum();
+        self.out_of_reach = review.out_of_reach;
         let still_gaining = hold > std::mem::replace(&mut self.stranded_hold, hold);
         self.settled_since = (review.settled && !still_gaining && !self.is_staging(now))
             .then(|| self.settled_since.unwrap_or(now));

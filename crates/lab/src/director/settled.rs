@@ -19,12 +19,15 @@ use crate::{
     scenario::{FACTORY, Station, Version},
 };
 
+#[derive(Default)]
 pub(super) struct Review {
     pub settled: bool,
     /// Whether some boat in reach of a holder lacks a live delta.
     pub delta_moving: bool,
     /// Awake boats that lack a live delta which nobody in reach holds whole.
     pub stranded: Vec<(Station, Version)>,
+    /// Boats that are up and lack a track's newest live release, which nobody in reach holds.
+    pub out_of_reach: BTreeSet<Station>,
 }
 
 /// Adds one track to the review.
@@ -45,6 +48,11 @@ pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Di
             let may_advance = island.len() > 1 || !state.may_be_waiting;
             let can_reach = |version| may_advance && can_reach(version);
             review.settled = review.settled && is_settled(knowledge, &pooled, boat, can_reach);
+            let newest = knowledge.newest_live();
+            let lacks_it = newest != FACTORY && state.running != Some(newest);
+            if lacks_it && knowledge.runners.contains(&boat) && !pooled.holds.contains(&newest) {
+                review.out_of_reach.insert(boat);
+            }
             for version in knowledge
                 .live()
                 .filter(|version| knowledge.is_kept(*version) && !state.holds.contains(version))

@@ -19,6 +19,9 @@ use crate::{
     units::{Micros, seconds},
 };
 
+/// The most boats that the summary names. The report has them all.
+const NAMED: usize = 10;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub boats: usize,
@@ -38,6 +41,9 @@ pub struct Report {
     /// The boats that have no honest path along which captured boats spoil under half of the symbols.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drowned: Vec<String>,
+    /// The boats that end without the newest live release, because no station that holds it can reach them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub out_of_reach: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rig: Option<RigFigures>,
 }
@@ -71,6 +77,7 @@ pub(crate) struct Ending {
     pub hops: usize,
     pub air: AirUse,
     pub drowned: Vec<String>,
+    pub out_of_reach: Vec<String>,
     pub settled_after: Option<Micros>,
     pub unmet: Vec<String>,
     pub sicknesses: BTreeMap<Version, Sickness>,
@@ -94,6 +101,7 @@ impl Report {
             longest_sick_s: None,
             air: ending.air,
             drowned: ending.drowned,
+            out_of_reach: ending.out_of_reach,
             rig: None,
         };
         scenario.tracks().for_each(|track| {
@@ -225,6 +233,12 @@ pub(crate) fn shown(time: Option<f64>) -> String {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}: {} boats", if self.passed() { "pass" } else { "FAIL" }, self.boats)?;
+        if !self.out_of_reach.is_empty() {
+            let (count, named) = (self.out_of_reach.len(), self.out_of_reach.iter().take(NAMED));
+            let (names, more) =
+                (Vec::from_iter(named.cloned()).join(", "), if count > NAMED { ", ..." } else { "" });
+            write!(f, ", but NOTHING CAN BRING THE RELEASE TO {count} ({names}{more})")?;
+        }
         for ReleaseFigures { version, delivered, median_s, last_s, ever_ran, .. } in &self.releases {
             let (median, last) = (shown(*median_s), shown(*last_s));
             write!(

@@ -10,6 +10,10 @@ use super::chart::Place;
 
 const HEADINGS: [&str; 4] = ["name", "x", "y", "group"];
 const SEPARATORS: [u8; 4] = *b",;\t|";
+/// Fifteen hops of ten kilometres are under this many degrees, as far north as Norway.
+const WIDEST_IN_DEGREES: f64 = 3.0;
+/// A fleet that small, if it is drawn in ranges, has no reason to be further than this from 0,0.
+const NEAR_THE_ORIGIN: f64 = 5.0;
 
 pub fn read(text: &str) -> Result<Vec<Place>> {
     for separator in SEPARATORS {
@@ -25,9 +29,25 @@ pub fn read(text: &str) -> Result<Vec<Place>> {
                 places.push(place(&row, columns, width, separator).with_context(|| format!("line {line}"))?);
             }
         }
+        ensure!(
+            !are_degrees(&places),
+            "x and y look like degrees of longitude and latitude, and must be in radio ranges: give each station's \
+             distance east and north of shore, divided by the radio's range, so that shore is at 0,0"
+        );
         return Ok(places);
     }
-    anyhow::bail!("no row has the headings name, x, y and group, once each")
+    anyhow::bail!("no row has the headings name, x, y and group, once each; x and y are in radio ranges")
+}
+
+/// Whether the fleet is a speck far from the origin, at a place that longitude and latitude could name in either order.
+fn are_degrees(places: &[Place]) -> bool {
+    let Some(first) = places.first() else { return false };
+    let (east, north) = (first.x.abs(), first.y.abs());
+    let is_on_the_globe = east.min(north) <= 90.0 && east.max(north) <= 360.0;
+    // The date line parts a fleet by a whole turn.
+    let apart = |a: f64, b: f64| (a - b + 180.0).rem_euclid(360.0) - 180.0;
+    let reach = places.iter().map(|it| apart(it.x, first.x).hypot(apart(it.y, first.y))).fold(0.0, f64::max);
+    is_on_the_globe && reach <= WIDEST_IN_DEGREES && east.hypot(north) > NEAR_THE_ORIGIN
 }
 
 /// The column of each heading and the count of all columns, if this is the row of headings.
@@ -70,6 +90,24 @@ mod tests {
         ] {
             let [Place { name, x, y, group }] = &read(text).unwrap()[..] else { panic!("{text}") };
             assert_eq!((name.as_str(), *x, *y, group.as_str()), ("auk", -0.5, 2.0, "bay"), "{text}");
+        }
+    }
+
+    #[test]
+    fn degrees_are_not_taken_for_ranges() {
+        let read = |shore, boat| read(&format!("name,x,y,group\nshore,{shore},shore\nauk,{boat},bay\n"));
+        for (shore, boat) in [
+            ("5.32,60.39", "5.05,60.47"),
+            ("-33.86,151.21", "-33.9,152.6"),
+            ("179.9,-16.8", "-179.8,-16.7"),
+            ("237.6,37.8", "237.3,37.7"),
+        ] {
+            assert!(read(shore, boat).unwrap_err().to_string().contains("look like degrees"), "{shore}");
+        }
+        for (shore, boat) in
+            [("0,0", "0.1,0.1"), ("-3.7,0", "-3,0"), ("50,50", "58,50"), ("100,1340", "100.5,1340")]
+        {
+            assert!(read(shore, boat).is_ok(), "{shore}");
         }
     }
 
