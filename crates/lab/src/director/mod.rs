@@ -291,6 +291,9 @@ impl<'a> Director<'a> {
         let ending = Ending {
             hops: self.hops.unwrap_or(0),
             air: fleet.with_medium(|medium| medium.air_use(self.scenario.total_delta())),
+            other_traffic: fleet
+                .with_medium(|medium| medium.other_traffic())
+                .map(|it| it.figures(self.scenario)),
             drowned: drowned.map(name).collect(),
             out_of_reach: self.out_of_reach.iter().copied().map(name).collect(),
             settled_after: self

@@ -16,7 +16,7 @@ use driftnet_base::BitSet;
 use rand::seq::SliceRandom;
 use smallvec::SmallVec;
 
-use super::{Arrival, Medium, QUEUE_FRAMES, Queued, occupancy::Side};
+use super::{Arrival, Cargo, Medium, QUEUE_FRAMES, occupancy::Side, other_traffic::Hop};
 use crate::{scenario::Station, units::Micros};
 
 /// A longer list of stations is quicker to sort by way of a bit set.
@@ -66,8 +66,8 @@ impl Timer {
 #[repr(align(128))]
 struct Port<F> {
     /// Each frame with its addressee, which is `None` for a broadcast.
-    queue: VecDeque<(Option<u16>, Queued<F>)>,
-    on_air: Option<(Station, Queued<F>)>,
+    queue: VecDeque<(Option<u16>, Cargo<F>)>,
+    on_air: Option<(Station, Cargo<F>)>,
     /// The queue's addressees, each with its number of frames. A sender looks here first, since the list is much shorter.
     addressees: SmallVec<[(u16, u8); 6]>,
     /// For each broadcast in the queue, the stations that have yet to be sent a copy. The last goes first.
@@ -102,7 +102,7 @@ impl<F: Clone> Port<F> {
     }
 
     /// Takes the oldest frame that can go, from the place `first` in the queue on. A broadcast gives up one copy.
-    fn take(&mut self, first: usize, can_go: impl Fn(u16) -> bool) -> Option<(u16, Queued<F>)> {
+    fn take(&mut self, first: usize, can_go: impl Fn(u16) -> bool) -> Option<(u16, Cargo<F>)> {
         let mut broadcasts_passed = 0;
         for (place, (to, frame)) in self.queue.iter().enumerate() {
             let can_go = |to| place >= first && can_go(to);
@@ -147,7 +147,7 @@ impl<F: Clone> Links<F> {
         }
     }
 
-    pub fn send(&mut self, medium: &mut Medium, from: Station, to: Option<Station>, frame: Queued<F>) {
+    pub fn send(&mut self, medium: &mut Medium, from: Station, to: Option<Station>, frame: Cargo<F>) {
         let (stations, port) = (self.ports.len(), &mut self.ports[from]);
         let (place, has_room) = (port.queue.len(), port.queue.len() < QUEUE_FRAMES);
         match to {
@@ -156,7 +156,7 @@ impl<F: Clone> Links<F> {
                 port.queue.push_back((Some(to as u16), frame));
                 self.start_or_wait(medium, from, &[to as u16], place);
             }
-            Some(_) => {}
+            Some(_) => frame.turn_away(medium),
             None => {
                 let mut hearers = medium.short_hearers[from].to_vec();
                 hearers.shuffle(&mut medium.dice);
@@ -185,7 +185,7 @@ impl<F: Clone> Links<F> {
     pub fn prefetch(&self, medium: &Medium) {
         for port in &self.ports {
             black_box((port.waiting.len(), port.addressees.len()));
-            port.queue.iter().for_each(|(_, frame)| _ = black_box(frame.length));
+            port.queue.iter().for_each(|(to, _)| _ = black_box(*to));
         }
         let ports = self.ports.iter().enumerate();
         medium.prefetch(
@@ -207,7 +207,12 @@ impl<F: Clone> Links<F> {
             self.freed.extend([from as u16, to as u16]);
             let reached = self.receiving[to].take_if(|sender| *sender == from as u16).is_some();
             contenders.extend_from_slice(&std::mem::take(&mut self.ports[to].waiting));
-            medium.carry(from, medium.towards(from, to), frame, |_| reached, arrive);
+            match frame {
+                Cargo::Ours(frame) => {
+                    medium.carry(from, medium.towards(from, to), frame, |_| reached, arrive)
+                }
+                Cargo::Other(hop) => self.end_try(medium, from, hop, reached),
+            }
         }
         contenders.extend_from_slice(&self.freed);
         sort_and_dedup(&mut contenders);
@@ -216,6 +221,21 @@ impl<F: Clone> Links<F> {
         contenders.clear();
         self.contenders = contenders;
         self.freed.clear();
+    }
+
+    /// A try that is not acknowledged goes back to the head of the queue. With no collisions, it needs no backoff.
+    fn end_try(&mut self, medium: &mut Medium, from: Station, mut hop: Box<Hop>, reached: bool) {
+        let to = hop.to;
+        if reached && medium.passes(from, to) {
+            medium.with_others(|others, medium| others.arrive(medium, &mut hop));
+            if medium.passes(to, from) {
+                return;
+            }
+        }
+        if let Some(hop) = medium.with_others(|others, medium| others.retry(medium, hop)) {
+            self.ports[from].count_frame_for(to as u16);
+            self.ports[from].queue.push_front((Some(to as u16), Cargo::Other(hop)));
+        }
     }
 
     /// Starts the sender's oldest frame that can go, or has it wait on every station that it has a frame for.
@@ -247,17 +267,29 @@ impl<F: Clone> Links<F> {
 
     fn start(&mut self, medium: &mut Medium, from: Station, first: usize) {
         let port = &mut self.ports[from];
-        let (to, frame) =
+        let (to, mut frame) =
             port.take(first, |to| can_go(&self.receiving, medium, from, to)).expect("a frame can go");
         let to = Station::from(to);
         if medium.in_range(from, to) {
             self.receiving[to] = Some(from as u16);
         }
-        let until = medium.now + medium.airtime(frame.length);
-        if let Some(occupancy) = &mut medium.occupancy {
-            occupancy.note(from, from, Side::Out, medium.now, until);
-            occupancy.note(from, to, Side::In, medium.now, until);
-        }
+        let until = match &mut frame {
+            Cargo::Ours(frame) => {
+                let until = medium.now + medium.airtime(frame.length);
+                if let Some(occupancy) = &mut medium.occupancy {
+                    occupancy.note(from, from, Side::Out, medium.now, until);
+                    occupancy.note(from, to, Side::In, medium.now, until);
+                }
+                until
+            }
+            // The link is held for the acknowledgement too, whether or not that comes.
+            Cargo::Other(hop) => medium.with_others(|others, medium| {
+                let until = medium.now + medium.other_airtime() + medium.acknowledgement_airtime();
+                others.begin_try(medium.now, from, hop);
+                others.occupy(medium, from, to, until);
+                until
+            }),
+        };
         self.timers.push(Reverse(Timer::new(until, from)));
         self.transmitters[from] = Transmitter::Sending;
         port.on_air = Some((to, frame));

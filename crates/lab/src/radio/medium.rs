@@ -2,10 +2,14 @@
 
 use std::{collections::BTreeMap, hint::black_box, ops::Range};
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
 use super::{
-    AirUse, Arrival, Flips, MAX_DATAGRAM, Queued, air::AirMeter, occupancy::Occupancy, sea::Sea,
+    AirUse, Arrival, Flips, InterfaceCounters, MAX_DATAGRAM, Queued,
+    air::AirMeter,
+    occupancy::Occupancy,
+    other_traffic::{OtherTraffic, Record},
+    sea::Sea,
     weather::Fade,
 };
 use crate::{
@@ -14,9 +18,12 @@ use crate::{
     units::Micros,
 };
 
+/// The length of an 802.11 acknowledgement.
+const ACKNOWLEDGEMENT_BYTES: usize = 14;
+
 pub struct Medium {
     shores: Vec<Station>,
-    settings: RadioSettings,
+    pub(super) settings: RadioSettings,
     pub(super) sea: Sea,
     /// How many times the stations have been placed, cut or healed.
     pub(super) placings: u64,
@@ -35,7 +42,11 @@ pub struct Medium {
     meter: AirMeter,
     /// Measuring occupancy slows a run, so it is done only when there is a cap to hold to.
     pub(super) occupancy: Option<Occupancy>,
-    stale_at: Micros,
+    pub(super) others: Option<Box<OtherTraffic>>,
+    /// Other traffic is played twice, and must meet the same links both times. So if there is any, each link's loss and
+    /// fades come from this, and not from the `dice` that every frame throws.
+    link_seed: Option<u64>,
+    pub(super) stale_at: Micros,
     pub(super) now: Micros,
     pub(super) dice: Dice,
     intact: Vec<Station>,
@@ -51,8 +62,38 @@ struct Link {
     bytes: u64,
 }
 
+impl Link {
+    /// Whether the link loses a frame that did not collide. `loss` is its receiver's mean.
+    #[inline]
+    fn loses(&mut self, now: Micros, loss: f64, burst: Micros, number: Option<u64>, dice: &mut Dice) -> bool {
+        let loss = loss + self.excess_loss;
+        match (burst, number) {
+            (0, _) => dice.random::<f64>() < loss,
+            (_, None) => self.fade.is_out(now, loss, burst, dice),
+            (_, Some(number)) => self.fade.is_out_in_every_run(now, loss, burst, number),
+        }
+    }
+}
+
+/// A number of a link's own, far from that of any other.
+#[inline]
+fn link_number(seed: Option<u64>, from: Station, to: Station) -> Option<u64> {
+    seed.map(|seed| seed ^ (from as u64) << 48 ^ (to as u64) << 32)
+}
+
+/// What can be done to the medium from outside.
+#[derive(Clone)]
+pub(super) enum Change {
+    Cut(Vec<Station>),
+    Heal(Vec<Station>),
+    Sail(Vec<Station>, Point, Micros),
+    SetLoss(Vec<Station>, f64),
+    SetCounting(bool),
+    StopCounting(Vec<Station>),
+}
+
 impl Medium {
-    pub(super) fn new(scenario: &Scenario) -> Self {
+    pub(super) fn new(scenario: &Scenario, others: Option<OtherTraffic>) -> Self {
         let stations = scenario.chart.stations().len();
         let mut medium = Self {
             settings: scenario.radio.clone(),
@@ -67,6 +108,8 @@ impl Medium {
             loss: vec![scenario.radio.loss.0; stations],
             meter: AirMeter::new(stations),
             occupancy: scenario.radio.share.map(|_| Occupancy::new(stations)),
+            link_seed: others.as_ref().map(|_| shifted_dice(scenario.seed, "links", 0).random()),
+            others: others.map(Box::new),
             stale_at: 0,
             now: 0,
             dice: shifted_dice(scenario.seed, "radio", 0),
@@ -79,13 +122,11 @@ impl Medium {
 
     /// From now on these stations hear only each other.
     pub fn cut(&mut self, stations: &[Station]) {
-        self.sea.cut(stations);
-        self.relink();
+        self.apply(Change::Cut(stations.into()));
     }
 
     pub fn heal(&mut self, stations: &[Station]) {
-        self.sea.heal(stations);
-        self.relink();
+        self.apply(Change::Heal(stations.into()));
     }
 
     pub fn is_cut(&self, station: Station) -> bool {
@@ -93,12 +134,28 @@ impl Medium {
     }
 
     pub fn sail(&mut self, stations: &[Station], by: Point, over: Micros) {
-        self.sea.sail(self.now, stations, by, over);
-        self.relink();
+        self.apply(Change::Sail(stations.into(), by, over));
     }
 
     /// Sets the mean loss of the frames that these stations receive.
     pub fn set_loss(&mut self, stations: &[Station], loss: f64) {
+        self.apply(Change::SetLoss(stations.into(), loss));
+    }
+
+    pub(super) fn apply(&mut self, change: Change) {
+        self.others.iter_mut().for_each(|others| others.note_change(self.now, change.clone()));
+        match change {
+            Change::Cut(stations) => self.sea.cut(&stations),
+            Change::Heal(stations) => self.sea.heal(&stations),
+            Change::Sail(stations, by, over) => self.sea.sail(self.now, &stations, by, over),
+            Change::SetLoss(stations, loss) => return self.change_loss(&stations, loss),
+            Change::SetCounting(counting) => return self.meter.counting = counting,
+            Change::StopCounting(stations) => return self.leave_out(&stations),
+        }
+        self.relink();
+    }
+
+    fn change_loss(&mut self, stations: &[Station], loss: f64) {
         stations.iter().for_each(|&station| self.loss[station] = loss);
         // A spell drawn for the old loss could last for hours.
         for (hearers, links) in self.hearers.iter().zip(&mut self.links) {
@@ -151,11 +208,25 @@ impl Medium {
 
     /// Starts or stops the count behind [`air_use`](Self::air_use).
     pub fn set_counting(&mut self, counting: bool) {
-        self.meter.counting = counting;
+        if counting != self.meter.counting {
+            self.apply(Change::SetCounting(counting));
+        }
+    }
+
+    pub(super) fn is_counting(&self) -> bool {
+        self.meter.counting
     }
 
     /// Leaves these stations out of that count from now on.
     pub fn stop_counting(&mut self, stations: &[Station]) {
+        self.apply(Change::StopCounting(stations.into()));
+    }
+
+    pub(super) fn is_left_out(&self, station: Station) -> bool {
+        self.meter.left_out[station]
+    }
+
+    fn leave_out(&mut self, stations: &[Station]) {
         for &station in stations {
             self.meter.left_out[station] = true;
             self.occupancy.iter_mut().for_each(|occupancy| occupancy.leave_out(station));
@@ -167,6 +238,24 @@ impl Medium {
         let links = self.links.iter().flatten().chain(self.parted.values());
         let busiest_share = self.occupancy.as_ref().map(Occupancy::busiest_share);
         AirUse { busiest_share, ..self.meter.read(links.map(|link| link.bytes), copy) }
+    }
+
+    /// What has become of other traffic so far, if there is any.
+    pub fn other_traffic(&self) -> Option<Record> {
+        self.others.as_ref().map(|others| others.record(self.now))
+    }
+
+    /// All that the station's host could know of other traffic.
+    pub fn interface_counters(&self, station: Station) -> InterfaceCounters {
+        self.others.as_ref().map(|others| others.counters(station)).unwrap_or_default()
+    }
+
+    /// Lends out other traffic, which there must be.
+    pub(super) fn with_others<T>(&mut self, act: impl FnOnce(&mut OtherTraffic, &Self) -> T) -> T {
+        let mut others = self.others.take().expect("there is other traffic");
+        let result = act(&mut others, self);
+        self.others = Some(others);
+        result
     }
 
     /// The honest boats that shore reaches only through a captured boat, or over a link on which such boats spoil half
@@ -217,6 +306,21 @@ impl Medium {
         self.settings.airtime(length)
     }
 
+    pub(super) fn other_airtime(&self) -> Micros {
+        self.airtime(self.settings.other_traffic.size.0 as usize)
+    }
+
+    pub(super) fn acknowledgement_airtime(&self) -> Micros {
+        self.settings.bare_airtime(ACKNOWLEDGEMENT_BYTES)
+    }
+
+    /// Whether a frame of other traffic, which did not collide, gets to its addressee.
+    pub(super) fn passes(&mut self, from: Station, to: Station) -> bool {
+        let (towards, number) = (self.towards(from, to), link_number(self.link_seed, from, to));
+        let (link, burst) = (self.links[from][towards].first_mut(), self.settings.loss_burst.0);
+        link.is_some_and(|link| !link.loses(self.now, self.loss[to], burst, number, &mut self.dice))
+    }
+
     /// Decides the fate of a frame that leaves the air. Of `hearers[from][towards]`, those that are `clear` of
     /// collisions may get it.
     pub(super) fn carry<F>(
@@ -243,12 +347,8 @@ impl Medium {
             if !clear(to) {
                 continue;
             }
-            let loss = self.loss[to] + link.excess_loss;
-            let lost = match settings.loss_burst.0 {
-                0 => dice.random::<f64>() < loss,
-                burst => link.fade.is_out(self.now, loss, burst, dice),
-            };
-            if lost {
+            let number = link_number(self.link_seed, from, to);
+            if link.loses(self.now, self.loss[to], settings.loss_burst.0, number, dice) {
                 continue;
             }
             if settings.corrupt.0 > 0.0 && dice.random_bool(settings.corrupt.0) {
@@ -258,7 +358,7 @@ impl Medium {
             }
         }
         let is_lost = intact.is_empty() && corrupted.is_empty();
-        let delay = if is_lost { 0 } else { settings.latency.0 + dice.random_range(0..=settings.jitter.0) };
+        let delay = if is_lost { 0 } else { settings.delay(dice) };
         arrive(Arrival { at: self.now + delay, from, frame, intact, corrupted });
     }
 
@@ -281,10 +381,11 @@ impl Medium {
             let before = self.hearers[from].iter().map(|&to| (from, to));
             self.parted.extend(before.zip(self.links[from].drain(..)));
             self.links[from].extend(now.iter().map(|&to| {
-                self.parted.remove(&(from, to)).unwrap_or_else(|| Link {
-                    excess_loss: self.settings.loss_spread.0 * self.dice.random_range(-1.0..=1.0),
-                    fade: Fade::default(),
-                    bytes: 0,
+                self.parted.remove(&(from, to)).unwrap_or_else(|| {
+                    let mut own_dice =
+                        link_number(self.link_seed, from, to).map(|it| Dice::seed_from_u64(!it));
+                    let throw = own_dice.as_mut().unwrap_or(&mut self.dice).random_range(-1.0..=1.0);
+                    Link { excess_loss: self.settings.loss_spread.0 * throw, fade: Fade::default(), bytes: 0 }
                 })
             }));
         }

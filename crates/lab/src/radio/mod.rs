@@ -6,15 +6,22 @@ mod channel;
 mod links;
 mod medium;
 mod occupancy;
+mod other_traffic;
 mod physical;
 mod sea;
 mod weather;
 
 pub use air::AirUse;
 pub use medium::Medium;
+pub use other_traffic::{InterfaceCounters, OtherTrafficFigures, Record};
 pub use weather::Flips;
 
-use self::{channel::Channel, links::Links, physical::Physical};
+use self::{
+    channel::Channel,
+    links::Links,
+    other_traffic::{Hop, OtherTraffic},
+    physical::Physical,
+};
 use crate::{
     scenario::{Propagation, RadioKind, Scenario, Station},
     units::Micros,
@@ -59,6 +66,11 @@ enum Access<F> {
 
 impl<F: Clone> Radio<F> {
     pub fn new(scenario: &Scenario) -> Self {
+        Self::paced(scenario, scenario.radio.other_traffic.is_on().then(|| other_traffic::pace(scenario)))
+    }
+
+    /// With other traffic at that pace, or none.
+    fn paced(scenario: &Scenario, pace: Option<f64>) -> Self {
         let stations = scenario.chart.stations().len();
         let access = match scenario.radio.kind {
             RadioKind::Channel => {
@@ -68,19 +80,21 @@ impl<F: Clone> Radio<F> {
             }
             RadioKind::Links => Access::Links(Links::new(stations)),
         };
-        Self { medium: Medium::new(scenario), access }
+        Self { medium: Medium::new(scenario, pace.map(|pace| OtherTraffic::new(scenario, pace))), access }
     }
 
     /// Queues a datagram of `length` bytes, or drops it silently. `to` is `None` for a broadcast, and
     /// `channel` ignores it.
     pub fn send(&mut self, from: Station, to: Option<Station>, length: usize, frame: F) {
-        if length > MAX_DATAGRAM {
-            return;
+        if length <= MAX_DATAGRAM {
+            self.queue(from, to, Cargo::Ours(Queued { frame, length }));
         }
-        let frame = Queued { frame, length };
+    }
+
+    fn queue(&mut self, from: Station, to: Option<Station>, cargo: Cargo<F>) {
         match &mut self.access {
-            Access::Channel(channel) => channel.send(&mut self.medium, from, frame),
-            Access::Links(links) => links.send(&mut self.medium, from, to, frame),
+            Access::Channel(channel) => channel.send(&mut self.medium, from, cargo),
+            Access::Links(links) => links.send(&mut self.medium, from, to, cargo),
         }
     }
 
@@ -97,6 +111,12 @@ impl<F: Clone> Radio<F> {
     pub fn run_with_losses(&mut self, until: Micros, mut arrive: impl FnMut(Arrival<'_, F>)) {
         while let Some(now) = self.next_change().filter(|&now| now <= until) {
             self.medium.advance(now);
+            if self.medium.others.is_some() && self.next_access() != Some(now) {
+                if let Some((from, hop)) = self.medium.with_others(OtherTraffic::step) {
+                    self.queue(from, Some(hop.to), Cargo::Other(hop));
+                }
+                continue;
+            }
             match &mut self.access {
                 Access::Channel(channel) => channel.step(&mut self.medium, &mut arrive),
                 Access::Links(links) => links.step(&mut self.medium, &mut arrive),
@@ -107,6 +127,13 @@ impl<F: Clone> Radio<F> {
 
     /// When [`run`](Self::run) next has something to do, unless the air is idle.
     pub fn next_change(&self) -> Option<Micros> {
+        let Some(others) = &self.medium.others else { return self.next_access() };
+        // Boats are then placed on time, and not with the next frame, so that they drift alike whatever is sent.
+        let next = others.next_change().min(self.medium.stale_at);
+        Some(self.next_access().map_or(next, |access| access.min(next)))
+    }
+
+    fn next_access(&self) -> Option<Micros> {
         match &self.access {
             Access::Channel(channel) => channel.next_change(),
             Access::Links(links) => links.next_change(),
@@ -123,6 +150,22 @@ impl<F: Clone> Radio<F> {
 
     pub fn medium(&mut self) -> &mut Medium {
         &mut self.medium
+    }
+}
+
+/// What waits in a radio's queue.
+#[derive(Clone)]
+enum Cargo<F> {
+    Ours(Queued<F>),
+    Other(Box<Hop>),
+}
+
+impl<F> Cargo<F> {
+    /// The queue is full.
+    fn turn_away(self, medium: &mut Medium) {
+        if let Self::Other(hop) = self {
+            medium.with_others(|others, medium| others.turn_away(medium, &hop));
+        }
     }
 }
 

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{seed::Dice, units::Micros};
 
+/// Fades that are the same in every run are drawn afresh this often, so that finding the present one takes few steps.
+/// That shortens them by about 1%.
+const BURSTS_PER_STRETCH: u64 = 64;
+
 /// A link that is either clear or faded out, and stays so for exponentially distributed times.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Fade {
@@ -29,11 +33,37 @@ impl Fade {
             None => loss,
         };
         let out = dice.random::<f64>() < chance;
-        let mean = if out { burst } else { burst * (1.0 - loss) / loss };
-        let lasts = -mean * (1.0 - dice.random::<f64>()).ln();
-        self.spell = Some((out, now.saturating_add(lasts as Micros)));
+        self.spell = Some((out, now.saturating_add(spell_length(out, loss, burst, dice))));
         out
     }
+
+    /// As [`is_out`](Self::is_out), but the fades depend only on the `link`'s number, and not on when it is looked at.
+    /// So two runs that send different frames meet the same fades.
+    pub fn is_out_in_every_run(&mut self, now: Micros, loss: f64, burst: Micros, link: u64) -> bool {
+        if let Some((out, _)) = self.spell.filter(|&(_, until)| now < until) {
+            return out;
+        }
+        if loss <= 0.0 || loss >= 1.0 {
+            return loss >= 1.0;
+        }
+        let length = burst.saturating_mul(BURSTS_PER_STRETCH);
+        let stretch = now / length;
+        let mut dice = Dice::seed_from_u64(link.wrapping_add(stretch));
+        let (mut out, mut until) = (dice.random::<f64>() < loss, stretch * length);
+        loop {
+            until = until.saturating_add(spell_length(out, loss, burst as f64, &mut dice).max(1));
+            if now < until {
+                self.spell = Some((out, until.min((stretch + 1) * length)));
+                return out;
+            }
+            out = !out;
+        }
+    }
+}
+
+fn spell_length(is_out: bool, loss: f64, burst: f64, dice: &mut Dice) -> Micros {
+    let mean = if is_out { burst } else { burst * (1.0 - loss) / loss };
+    (-mean * (1.0 - dice.random::<f64>()).ln()) as Micros
 }
 
 /// Which bits of a frame arrive flipped.

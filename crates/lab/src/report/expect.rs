@@ -41,7 +41,8 @@ pub(super) fn unmet(expect: &Expect, report: &Report) -> Vec<String> {
         }
     }
     unmet.extend(missed_deadlines(expect, report));
-    unmet.extend(excess_copies(expect, report));
+    unmet.extend(excesses(expect, report));
+    unmet.extend(other_traffic_delayed(expect, report));
     unmet
 }
 
@@ -74,13 +75,27 @@ fn missed_deadlines(expect: &Expect, report: &Report) -> impl Iterator<Item = St
     missed.map(|(key, took, limit)| format!("{key}: {}, against {limit}", shown(took)))
 }
 
-fn excess_copies(expect: &Expect, report: &Report) -> impl Iterator<Item = String> {
+fn other_traffic_delayed(expect: &Expect, report: &Report) -> Option<String> {
+    let (limit, waited) = (expect.other_traffic_delay_at_most?, report.other_traffic.as_ref()?.delay_s);
+    (waited > seconds(limit.0))
+        .then(|| format!("other_traffic_delay_at_most: {:.1} ms, against {limit}", waited * 1e3))
+}
+
+fn excesses(expect: &Expect, report: &Report) -> impl Iterator<Item = String> {
+    let (loss, worst_loss) =
+        report.other_traffic.as_ref().map_or((0.0, 0.0), |it| (it.loss, it.worst_loss.unwrap_or(0.0)));
     let limits = [
         ("copies_per_link", report.air.copies_per_link, expect.copies_per_link),
         ("busiest_link", report.air.busiest_link, expect.busiest_link),
         ("copies_sent_per_boat", report.air.copies_sent_per_boat, expect.copies_sent_per_boat),
+        ("other_traffic_loss_at_most", loss, expect.other_traffic_loss_at_most.map(|it| it.0)),
+        (
+            "other_traffic_worst_loss_at_most",
+            worst_loss,
+            expect.other_traffic_worst_loss_at_most.map(|it| it.0),
+        ),
     ];
-    limits.into_iter().filter_map(|(key, copies, limit)| {
-        limit.filter(|&limit| copies > limit).map(|limit| format!("{key}: {copies:.3}, over {limit}"))
+    limits.into_iter().filter_map(|(key, figure, limit)| {
+        limit.filter(|&limit| figure > limit).map(|limit| format!("{key}: {figure:.3}, over {limit}"))
     })
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     checker::{self, Log, Logs, Violation},
     history::{Happening, Line, of_track},
-    radio::AirUse,
+    radio::{AirUse, OtherTrafficFigures},
     rig::RigFigures,
     scenario::{Scenario, Version},
     sickness::Sickness,
@@ -38,6 +38,8 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_sick_s: Option<f64>,
     pub air: AirUse,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_traffic: Option<OtherTrafficFigures>,
     /// The boats that have no honest path along which captured boats spoil under half of the symbols.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drowned: Vec<String>,
@@ -76,6 +78,7 @@ pub struct RollbackFigures {
 pub(crate) struct Ending {
     pub hops: usize,
     pub air: AirUse,
+    pub other_traffic: Option<OtherTrafficFigures>,
     pub drowned: Vec<String>,
     pub out_of_reach: Vec<String>,
     pub settled_after: Option<Micros>,
@@ -100,6 +103,7 @@ impl Report {
             rollbacks: Vec::new(),
             longest_sick_s: None,
             air: ending.air,
+            other_traffic: ending.other_traffic,
             drowned: ending.drowned,
             out_of_reach: ending.out_of_reach,
             rig: None,
@@ -256,6 +260,9 @@ impl fmt::Display for Report {
         write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
         if let Some(share) = busiest_share {
             write!(f, "; at most {:.1}% of the air", share * 100.0)?;
+        }
+        if let Some(other_traffic) = &self.other_traffic {
+            write!(f, "; {other_traffic}")?;
         }
         if !self.drowned.is_empty() {
             write!(f, "; {} drowned by captured boats", self.drowned.len())?;

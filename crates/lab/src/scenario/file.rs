@@ -60,6 +60,7 @@ impl Scenario {
             ensure!(radio.kind == RadioKind::Channel, "only a channel can have physical propagation");
             ensure!(radio.interference == 0.0, "radio.interference cannot go with physical propagation");
         }
+        radio.other_traffic.check().context("radio.other_traffic")?;
         ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
         self.transfer.check_cap(radio.as_told()).map_err(anyhow::Error::msg)?;
         ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");

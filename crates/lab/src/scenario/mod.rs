@@ -3,6 +3,7 @@
 mod chart;
 mod event;
 mod file;
+mod other_traffic;
 mod positions;
 mod selector;
 mod tracks;
@@ -11,17 +12,20 @@ use std::{collections::BTreeMap, num::NonZero, path::PathBuf};
 
 use driftnet_node::{Retention, transfer};
 use driftnet_release::TrackName;
+use rand::RngExt;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
 pub use driftnet_node::RadioKind;
 pub use event::{Action, DiskFault, Event, HoldBack, Publish, Rot, Site, Trigger, When};
 pub use file::Override;
+pub use other_traffic::{Gate, OtherTrafficSettings, Pattern};
 pub use selector::{Boats, Selector};
 pub use tracks::TrackSettings;
 
 use crate::{
     radio::HEADERS,
+    seed::Dice,
     units::{BitRate, ByteRate, MILLISECOND, MINUTE, Micros, SECOND, Share, Size, Span},
 };
 
@@ -239,6 +243,7 @@ pub struct RadioSettings {
     pub shadowing: f64,
     pub preamble: Span,
     pub window: u64,
+    pub other_traffic: OtherTrafficSettings,
 }
 
 /// How a channel decides who hears and senses a frame.
@@ -260,7 +265,17 @@ impl RadioSettings {
 
     /// How long a datagram truly holds the air.
     pub fn airtime(&self, length: usize) -> Micros {
-        self.preamble.0 + ((length + HEADERS) as u64 * 8 * SECOND).div_ceil(self.rate.0)
+        self.bare_airtime(length + HEADERS)
+    }
+
+    /// The same for a frame that has no IP and UDP headers.
+    pub fn bare_airtime(&self, bytes: usize) -> Micros {
+        self.preamble.0 + (bytes as u64 * 8 * SECOND).div_ceil(self.rate.0)
+    }
+
+    /// How long after a frame has left the air its receivers get it.
+    pub fn delay(&self, dice: &mut Dice) -> Micros {
+        self.latency.0 + dice.random_range(0..=self.jitter.0)
     }
 
     /// The rate that boats are told, which need not be the true one.
@@ -289,6 +304,7 @@ impl Default for RadioSettings {
             shadowing: 0.0,
             preamble: Span(100),
             window: 16,
+            other_traffic: OtherTrafficSettings::default(),
         }
     }
 }
@@ -310,6 +326,9 @@ pub struct Expect {
     pub copies_per_link: Option<f64>,
     pub busiest_link: Option<f64>,
     pub copies_sent_per_boat: Option<f64>,
+    pub other_traffic_loss_at_most: Option<Share>,
+    pub other_traffic_delay_at_most: Option<Span>,
+    pub other_traffic_worst_loss_at_most: Option<Share>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

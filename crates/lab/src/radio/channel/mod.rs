@@ -3,6 +3,8 @@
 //! A station has at most one entry in the timers. Others' frames only ever postpone its turn, so the entry
 //! is left in place and moved when it comes up.
 
+mod unicast;
+
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
@@ -10,7 +12,8 @@ use std::{
 
 use rand::RngExt;
 
-use super::{Arrival, Medium, QUEUE_FRAMES, Queued, occupancy::Side, physical::Physical};
+use self::unicast::Exchange;
+use super::{Arrival, Cargo, Medium, QUEUE_FRAMES, Queued, occupancy::Side, physical::Physical};
 use crate::{scenario::Station, units::Micros};
 
 /// One backoff slot, as in 802.11b.
@@ -18,9 +21,11 @@ const SLOT: Micros = 20;
 
 pub(super) struct Channel<F> {
     window: u64,
-    queues: Vec<VecDeque<Queued<F>>>,
+    queues: Vec<VecDeque<Cargo<F>>>,
     /// Each station's frame on the air, with its serial number.
-    on_air: Vec<Option<(u64, Queued<F>)>>,
+    on_air: Vec<Option<(u64, OnAir<F>)>>,
+    /// Each station's part in the exchanges of other traffic.
+    exchanges: Vec<Exchange>,
     antennas: Vec<Antenna>,
     timers: BinaryHeap<Reverse<(Micros, Change, Station)>>,
     frames_sent: u64,
@@ -28,10 +33,22 @@ pub(super) struct Channel<F> {
     physical: Option<Box<Physical>>,
 }
 
+enum OnAir<F> {
+    Ours(Queued<F>),
+    /// A try of the hop in its sender's [`Exchange`].
+    Try,
+    Acknowledgement {
+        to: Station,
+    },
+}
+
 /// Ends come first, so that a frame starting just as another ends does not collide with it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
     End,
+    /// The time for the acknowledgement of the station's try is over.
+    Timeout,
+    Acknowledge,
     Start,
 }
 
@@ -60,14 +77,19 @@ impl Backoff {
 
 impl Antenna {
     fn sense(&mut self, now: Micros, until: Micros) {
+        match self.backoff {
+            // The backoff reaches zero in this same slot, too late to notice.
+            Some(backoff) if backoff.counts_from <= now && backoff.ends() < now + SLOT => {
+                self.busy_until = self.busy_until.max(until);
+            }
+            _ => self.pause(now, until),
+        }
+    }
+
+    fn pause(&mut self, now: Micros, until: Micros) {
         self.busy_until = self.busy_until.max(until);
         let Some(backoff) = &mut self.backoff else { return };
-        if backoff.counts_from <= now {
-            if backoff.ends() < now + SLOT {
-                return; // The backoff reaches zero in this same slot, too late to notice.
-            }
-            backoff.slots -= (now - backoff.counts_from) / SLOT;
-        }
+        backoff.slots -= now.saturating_sub(backoff.counts_from) / SLOT;
         backoff.counts_from = self.busy_until;
     }
 
@@ -83,6 +105,7 @@ impl<F> Channel<F> {
             window,
             queues: (0..stations).map(|_| VecDeque::new()).collect(),
             on_air: (0..stations).map(|_| None).collect(),
+            exchanges: vec![Exchange::default(); stations],
             antennas: vec![Antenna::default(); stations],
             timers: BinaryHeap::new(),
             frames_sent: 0,
@@ -90,11 +113,12 @@ impl<F> Channel<F> {
         }
     }
 
-    pub fn send(&mut self, medium: &mut Medium, from: Station, frame: Queued<F>) {
-        if self.queues[from].len() < QUEUE_FRAMES {
-            self.queues[from].push_back(frame);
-            self.contend(medium, from);
+    pub fn send(&mut self, medium: &mut Medium, from: Station, frame: Cargo<F>) {
+        if self.queues[from].len() >= QUEUE_FRAMES {
+            return frame.turn_away(medium);
         }
+        self.queues[from].push_back(frame);
+        self.contend(medium, from);
     }
 
     pub fn next_change(&self) -> Option<Micros> {
@@ -105,6 +129,8 @@ impl<F> Channel<F> {
         let Reverse((now, change, station)) = self.timers.pop().expect("a change is due");
         match (change, self.antennas[station].backoff) {
             (Change::End, _) => self.end(medium, station, arrive),
+            (Change::Timeout, _) => self.time_out(medium, station),
+            (Change::Acknowledge, _) => self.acknowledge(medium, station),
             (Change::Start, Some(backoff)) if backoff.ends() > now => {
                 self.timers.push(Reverse((backoff.ends(), Change::Start, station)));
             }
@@ -114,11 +140,19 @@ impl<F> Channel<F> {
 
     fn contend(&mut self, medium: &mut Medium, station: Station) {
         let antenna = &mut self.antennas[station];
-        if antenna.backoff.is_none() && self.on_air[station].is_none() && !self.queues[station].is_empty() {
+        if antenna.backoff.is_none()
+            && self.on_air[station].is_none()
+            && let Some(next) = self.queues[station].front()
+            && !self.exchanges[station].is_trying()
+        {
             if let Some(until) = self.physical.as_ref().and_then(|physical| physical.busy_until(station)) {
-                antenna.busy_until = until;
+                antenna.busy_until = antenna.busy_until.max(until);
             }
-            let slots = medium.dice.random_range(0..self.window);
+            let window = match next {
+                Cargo::Ours(_) => self.window,
+                Cargo::Other(hop) => unicast::window_after(hop.tries, self.window),
+            };
+            let slots = medium.dice.random_range(0..window);
             let backoff = Backoff { counts_from: antenna.busy_until.max(medium.now), slots };
             antenna.backoff = Some(backoff);
             self.timers.push(Reverse((backoff.ends(), Change::Start, station)));
@@ -126,17 +160,38 @@ impl<F> Channel<F> {
     }
 
     fn start(&mut self, medium: &mut Medium, from: Station) {
-        let frame = self.queues[from].pop_front().expect("only a station with a frame contends");
-        let until = medium.now + medium.airtime(frame.length);
-        self.frames_sent += 1;
         self.antennas[from].backoff = None;
+        match self.queues[from].pop_front().expect("only a station with a frame contends") {
+            Cargo::Ours(frame) => {
+                let until = medium.now + medium.airtime(frame.length);
+                self.put_on_air(medium, from, OnAir::Ours(frame), until);
+                self.count_against_the_cap(medium, from, until);
+            }
+            Cargo::Other(hop) => self.begin_try(medium, from, hop),
+        }
+    }
+
+    fn put_on_air(&mut self, medium: &Medium, from: Station, frame: OnAir<F>, until: Micros) {
+        self.frames_sent += 1;
         self.on_air[from] = Some((self.frames_sent, frame));
         self.timers.push(Reverse((until, Change::End, from)));
         self.spread(medium, from, until);
     }
 
+    fn count_against_the_cap(&self, medium: &mut Medium, from: Station, until: Micros) {
+        let Some(occupancy) = &mut medium.occupancy else { return };
+        let mut note = |station, until| occupancy.note(from, station, Side::In, medium.now, until);
+        medium.hearers[from].iter().chain([&from]).for_each(|&station| note(station, until));
+        match &self.physical {
+            Some(physical) => (0..self.antennas.len())
+                .filter_map(|station| Some((station, physical.busy_until(station)?)))
+                .for_each(|(station, until)| note(station, until)),
+            None => medium.sensers[from].iter().for_each(|&station| note(station, until)),
+        }
+    }
+
     /// Tells the stations around of a frame that starts.
-    fn spread(&mut self, medium: &mut Medium, from: Station, until: Micros) {
+    fn spread(&mut self, medium: &Medium, from: Station, until: Micros) {
         let now = medium.now;
         if let Some(physical) = &mut self.physical {
             physical.start(medium, from, until);
@@ -144,11 +199,6 @@ impl<F> Channel<F> {
             let contenders = self.timers.iter().filter(|Reverse((_, change, _))| *change == Change::Start);
             for (station, until) in contenders.filter_map(|&Reverse((.., station))| busy(station)) {
                 self.antennas[station].sense(now, until);
-            }
-            if let Some(occupancy) = &mut medium.occupancy {
-                let in_range = medium.hearers[from].iter().chain([&from]).map(|&station| (station, until));
-                let around = in_range.chain((0..self.antennas.len()).filter_map(busy));
-                around.for_each(|(station, until)| occupancy.note(from, station, Side::In, now, until));
             }
             return;
         }
@@ -158,10 +208,6 @@ impl<F> Channel<F> {
         }
         for &station in &medium.sensers[from] {
             self.antennas[station].sense(now, until);
-        }
-        if let Some(occupancy) = &mut medium.occupancy {
-            let around = medium.hearers[from].iter().chain(&medium.sensers[from]).chain([&from]);
-            around.for_each(|&station| occupancy.note(from, station, Side::In, now, until));
         }
         if medium.has_interference() {
             self.drown_faint_frames(medium);
@@ -179,13 +225,24 @@ impl<F> Channel<F> {
 
     fn end(&mut self, medium: &mut Medium, from: Station, arrive: &mut impl FnMut(Arrival<'_, F>)) {
         let (serial, frame) = self.on_air[from].take().expect("only a frame on the air ends");
-        let everyone = 0..medium.hearers[from].len();
-        if let Some(physical) = &mut self.physical {
-            physical.end(from);
-            medium.carry(from, everyone, frame, |to| physical.was_heard(from, to), arrive);
-        } else {
-            medium.carry(from, everyone, frame, |to| self.antennas[to].locked_on == Some(serial), arrive);
+        self.physical.iter_mut().for_each(|physical| physical.end(from));
+        match frame {
+            OnAir::Ours(frame) => {
+                let everyone = 0..medium.hearers[from].len();
+                medium.carry(from, everyone, frame, |to| self.was_clear(serial, from, to), arrive);
+            }
+            OnAir::Try => self.end_try(medium, serial, from),
+            OnAir::Acknowledgement { to } => self.end_acknowledgement(medium, serial, from, to),
         }
         self.contend(medium, from);
+    }
+
+    /// Whether the frame that has just ended met no collision at `to`.
+    #[inline]
+    fn was_clear(&self, serial: u64, from: Station, to: Station) -> bool {
+        match &self.physical {
+            Some(physical) => physical.was_heard(from, to),
+            None => self.antennas[to].locked_on == Some(serial),
+        }
     }
 }
