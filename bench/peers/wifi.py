@@ -14,12 +14,17 @@ MODULES = "core mobility network propagation tap-bridge wifi"
 LAGS = Path("/run/ns3-lags")  # In memory, so that a busy disk cannot hold ns-3 up.
 
 
-def build():
-    program = programs.OUT / "wifi"
+def compile_with_ns3(name: str) -> Path:
+    program = programs.OUT / name
     program.parent.mkdir(parents=True, exist_ok=True)
     libraries = [f"-lns3-{module}" for module in MODULES.split()]
-    source = Path(__file__).with_suffix(".cc")
+    source = Path(__file__).with_name(f"{name}.cc")
     subprocess.run(["g++", "-O2", "-std=c++17", source, "-o", program, *libraries], check=True)
+    return program
+
+
+def build():
+    program = compile_with_ns3("wifi")
     check_tap_creator()
     return program
 
