@@ -78,6 +78,13 @@ fn with_tracks_shores_and_weather_mixed() {
     play(seeds);
 }
 
+#[test]
+fn beside_other_traffic() {
+    let seeds = swarm::SHARED_AIR.start..swarm::SHARED_AIR.start + 40;
+    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "other traffic"), 40);
+    play(seeds);
+}
+
 /// An open bug: see journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {

@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rayon::prelude::*;
 
-pub use self::results::{Results, Run, Summary, Verdict};
+pub use self::results::{OtherTraffic, Results, Run, Summary, Verdict};
 use self::{
     cache::Cache,
     course::{Course, Fleet},

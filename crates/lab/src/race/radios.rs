@@ -27,6 +27,13 @@ const MIXABLE: [Preset; 6] = [
 ];
 const OTHERS: [Preset; 3] =
     [("default", ""), ("interference", "radio.interference=1.3"), ("links", "radio.kind=links")];
+/// Other traffic, which can be joined to any of the above.
+const SHARED: [Preset; 4] = [
+    ("even-5", "radio.other_traffic.pattern=even radio.other_traffic.share=0.05"),
+    ("even-10", "radio.other_traffic.pattern=even radio.other_traffic.share=0.1"),
+    ("local-10", "radio.other_traffic.pattern=local radio.other_traffic.share=0.1"),
+    ("relayed-10", "radio.other_traffic.pattern=relayed radio.other_traffic.share=0.1"),
+];
 /// The chance that each preset has of being in a mixture.
 const IN_A_MIXTURE: f64 = 0.35;
 
@@ -67,5 +74,5 @@ pub fn help() -> String {
 }
 
 fn presets() -> impl Iterator<Item = Preset> {
-    OTHERS.into_iter().chain(MIXABLE)
+    OTHERS.into_iter().chain(MIXABLE).chain(SHARED)
 }

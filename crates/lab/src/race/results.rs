@@ -54,6 +54,33 @@ struct Report {
     violations: Vec<IgnoredAny>,
     releases: Vec<Release>,
     air: Air,
+    other_traffic: Option<OtherTraffic>,
+}
+
+/// What a run cost other traffic, as its report gives it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OtherTraffic {
+    pub loss: f64,
+    pub worst_loss: Option<f64>,
+    pub delay_s: f64,
+}
+
+impl OtherTraffic {
+    const HEAD: &str = "other traffic: added loss, at one boat, wait";
+
+    fn worse(self, other: Self) -> Self {
+        Self {
+            loss: self.loss.max(other.loss),
+            worst_loss: self.worst_loss.into_iter().chain(other.worst_loss).reduce(f64::max),
+            delay_s: self.delay_s.max(other.delay_s),
+        }
+    }
+
+    fn cell(cost: Option<Self>) -> String {
+        cost.map_or(String::new(), |Self { loss, worst_loss, delay_s }| {
+            format!("{loss:.3}, {}, {:.0} ms", figure(worst_loss, 3, false), delay_s * 1e3)
+        })
+    }
 }
 
 #[derive(Deserialize)]
@@ -82,6 +109,7 @@ pub struct Run {
     pub ratio: Option<f64>,
     pub verdict: Verdict,
     pub busiest_link: Option<f64>,
+    pub other_traffic: Option<OtherTraffic>,
     /// Why it is unfinished, or failed.
     pub trouble: Option<String>,
     /// `sim` replays the run from this file.
@@ -122,6 +150,7 @@ impl Run {
             yardstick_s,
             ratio: yardstick_s.map(|yardstick| last_s.unwrap_or(limit_s) / yardstick),
             verdict,
+            other_traffic: report.as_ref().ok().and_then(|report| report.other_traffic),
             busiest_link: report.ok().map(|report| report.air.busiest_link),
             trouble,
             scenario,
@@ -136,7 +165,7 @@ impl Run {
         format!("{}:{} {} seed {}", self.fleet, self.boats, self.radio, self.seed)
     }
 
-    pub(super) fn cells(&self) -> [String; 8] {
+    pub(super) fn cells(&self) -> [String; 9] {
         let is_more = self.last_s.is_none();
         [
             self.course(),
@@ -146,6 +175,7 @@ impl Run {
             figure(self.ratio, 2, is_more),
             figure(self.busiest_link, 2, false),
             format!("{:?}", self.verdict).to_lowercase(),
+            OtherTraffic::cell(self.other_traffic),
             self.trouble.as_ref().map_or(String::new(), |trouble| {
                 format!(
                     "{}: {}",
@@ -170,6 +200,8 @@ pub struct Summary {
     pub mean_ratio: Option<f64>,
     pub worst_ratio: Option<f64>,
     pub busiest_link: Option<f64>,
+    /// The worst of each figure, since every run must leave other traffic its room.
+    pub other_traffic: Option<OtherTraffic>,
     /// The one with the worst ratio, or without yardsticks the slowest.
     pub worst_course: String,
 }
@@ -195,6 +227,7 @@ impl Summary {
             mean_ratio: mean(&ratios),
             worst_ratio: worst(&ratios),
             busiest_link: worst(&all(|run| run.busiest_link)),
+            other_traffic: runs.iter().filter_map(|run| run.other_traffic).reduce(OtherTraffic::worse),
             worst_course: runs
                 .iter()
                 .fold(runs[0], |so_far, run| if is_worse(run, so_far) { run } else { so_far })
@@ -202,7 +235,7 @@ impl Summary {
         }
     }
 
-    fn cells(&self) -> [String; 10] {
+    fn cells(&self) -> [String; 11] {
         let is_more = self.unfinished > 0;
         [
             self.variant.clone(),
@@ -215,6 +248,7 @@ impl Summary {
             figure(self.worst_ratio, 2, is_more),
             figure(self.busiest_link, 2, false),
             self.worst_course.clone(),
+            OtherTraffic::cell(self.other_traffic),
         ]
     }
 }
@@ -241,7 +275,10 @@ impl Results {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let heads = ["course", "variant", "seconds", "yardstick", "ratio", "busiest link", "verdict", ""];
+        let others =
+            if self.runs.iter().any(|run| run.other_traffic.is_some()) { OtherTraffic::HEAD } else { "" };
+        let heads =
+            ["course", "variant", "seconds", "yardstick", "ratio", "busiest link", "verdict", others, ""];
         table(f, heads, self.runs.iter().map(Run::cells))?;
         writeln!(f)?;
         let heads = [
@@ -255,6 +292,7 @@ impl fmt::Display for Results {
             "worst ratio",
             "busiest link",
             "worst course",
+            others,
         ];
         table(f, heads, self.variants.iter().map(Summary::cells))?;
         match self.purpose {

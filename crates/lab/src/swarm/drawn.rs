@@ -59,6 +59,7 @@ fn settings(Scenario { fleet, radio, chart, .. }: &Scenario) -> Vec<(&'static st
         ("radios", "long latency", radio.latency.0 >= 100 * MILLISECOND),
         ("radios", "corruption", radio.corrupt.0 > 0.0),
         ("radios", "cap", radio.share.is_some()),
+        ("radios", "other traffic", radio.other_traffic.is_on()),
         ("stations", "no gnss", !fleet.gnss),
         ("stations", "processor time", fleet.decode.0 > 0),
         ("stations", "slow disk", fleet.disk.0 <= 1_000_000),

@@ -7,6 +7,7 @@ mod drawn;
 mod exceptions;
 mod fleet;
 mod history;
+mod other_traffic;
 mod shores;
 mod story;
 mod tracks;
@@ -50,6 +51,8 @@ pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const MIXED: u64 = 3_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
+/// These seeds also draw other traffic.
+pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -144,6 +147,9 @@ impl Draw {
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
+        if SHARED_AIR.contains(&seed) {
+            scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
+        }
         if TRACKS.contains(&seed) || mixes_in("swarm's tracks", 3) {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
         }

@@ -6,6 +6,7 @@
 //!
 //! The yardstick always moves 45 MB, and scales the time to the scenario's delta. It knows nothing of fades, drift, shadowing,
 //! latency, a cap or events. Deadlines are set from it, so its constants are part of its definition: do not tune them.
+//! It leaves other traffic that traffic's share of the time, everywhere at once, and meets none of it.
 
 mod demand;
 mod network;
@@ -48,7 +49,7 @@ type Missing = [u16; CHUNKS];
 pub struct Job {
     points: Vec<Point>,
     rules: Rules,
-    /// The seconds that a full frame and its mean backoff take.
+    /// The seconds that a full frame and its mean backoff take, with other traffic's part of the time.
     frame: f64,
     bytes: u64,
 }
@@ -59,10 +60,11 @@ impl Job {
         let radio = &scenario.radio;
         ensure!(radio.kind == RadioKind::Channel, "only a scenario on a channel has a yardstick");
         ensure!(radio.loss.0 < 1.0, "a radio that loses every frame has no yardstick");
+        let frame = seconds(radio.airtime(MAX_DATAGRAM)) + BACKOFF_SLOT * (radio.window - 1) as f64 / 2.0;
         Ok(Self {
             points: scenario.chart.points(),
             rules: Rules::new(radio),
-            frame: seconds(radio.airtime(MAX_DATAGRAM)) + BACKOFF_SLOT * (radio.window - 1) as f64 / 2.0,
+            frame: frame / (1.0 - radio.other_traffic.share.0),
             bytes: scenario.releases().next().context("the scenario publishes nothing")?.delta.0,
         })
     }

@@ -94,6 +94,16 @@ fn every_radio_can_be_raced_and_a_mixture_replays_by_its_name() {
 }
 
 #[test]
+fn other_traffic_is_raced_and_its_worst_run_is_shown() {
+    let radios = "default,even-5,even-10,local-10,physical+relayed-10";
+    let results = Folder::new().race(&format!("--fleets pair.toml --radios {radios}"), &[]);
+    let waits = Vec::from_iter(results.runs.iter().filter_map(|run| Some(run.other_traffic?.delay_s)));
+    assert!(waits.len() == 4 && results.runs[0].other_traffic.is_none(), "{results}");
+    assert_eq!(results.variants[0].other_traffic.unwrap().delay_s, waits.into_iter().fold(0.0, f64::max));
+    assert!(results.to_string().contains("other traffic"));
+}
+
+#[test]
 fn a_drawn_fleet_is_the_one_that_the_fleet_command_draws() {
     let folder = Folder::new();
     let small = "--set event.0.delta=20kB --set fleet.model=100kB --set warm_up=10s --set settled_for=1s";

@@ -64,6 +64,11 @@ fn only_the_delta_and_the_boats_in_reach_count() {
 }
 
 #[test]
+fn other_traffic_keeps_its_share_of_the_time() {
+    assert_period(&LINE[..2], "other_traffic.share = 0.2", 2.5);
+}
+
+#[test]
 fn links_have_none() {
     assert!(yardstick(&LINE, "kind = 'links'", "45MB").is_err());
 }

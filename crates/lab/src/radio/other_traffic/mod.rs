@@ -180,7 +180,7 @@ impl OtherTraffic {
         None
     }
 
-    /// The radio's queue was full.
+    /// The radio's queue was full, or the radio is off.
     pub fn turn_away(&mut self, medium: &Medium, hop: &Hop) {
         self.lose(medium, &hop.message);
     }
