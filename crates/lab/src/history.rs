@@ -90,6 +90,10 @@ pub enum Happening {
     Radio {
         loss: f64,
     },
+    #[serde(rename = "radio-off")]
+    RadioOff,
+    #[serde(rename = "radio-on")]
+    RadioOn,
     Weather {
         by: f64,
         over: Span,

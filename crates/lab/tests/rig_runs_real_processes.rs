@@ -202,6 +202,17 @@ fn a_fleet_rides_out_faults_and_a_rollback_with_shore_cut_off() {
 }
 
 #[test]
+fn other_traffic_shares_the_daemons_radio() {
+    let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '300kB' }]";
+    let traffic = "radio={ kind = 'channel', other_traffic = { share = 0.05, pattern = 'relayed' } }";
+    let report = Rig::start_with("channel", "1MB", events, &["--set", traffic]).report();
+    assert!(only_lag(&report) && report.release(2).unwrap().delivered == 3, "{report:#?}");
+    // Alone, hardly a hop waits as long as two of the daemons' frames take.
+    let figures = report.other_traffic.unwrap();
+    assert!(figures.messages > 0 && figures.delay_s > 0.012, "{figures:#?}");
+}
+
+#[test]
 fn nothing_is_left_running_however_the_rig_is_ended() {
     let events = "event = [{ at = '0s', do = 'pause', boats = 'far' }, { at = '7m', do = 'heal' }]";
     for ending in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {

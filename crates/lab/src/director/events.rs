@@ -222,6 +222,8 @@ impl Director<'_> {
             Action::Heal { .. } => Happening::Heal,
             Action::Move { by, over, .. } => Happening::Move { by, over },
             Action::Radio { loss, .. } => Happening::Radio { loss: loss.0 },
+            Action::RadioOff { .. } => Happening::RadioOff,
+            Action::RadioOn { .. } => Happening::RadioOn,
             Action::Hostile { tactic, charge, .. } => {
                 Happening::Hostile { tactic, charge: charge.unwrap_or_default() }
             }
@@ -255,6 +257,8 @@ impl Director<'_> {
             Happening::Heal => medium.heal(stations),
             Happening::Move { by, over } => medium.sail(stations, by, over.0),
             Happening::Radio { loss } => medium.set_loss(stations, loss),
+            Happening::RadioOff => medium.switch(stations, false),
+            Happening::RadioOn => medium.switch(stations, true),
             _ => {}
         });
         for &station in stations {

@@ -86,6 +86,7 @@ fn link_number(seed: Option<u64>, from: Station, to: Station) -> Option<u64> {
 pub(super) enum Change {
     Cut(Vec<Station>),
     Heal(Vec<Station>),
+    Switch(Vec<Station>, bool),
     Sail(Vec<Station>, Point, Micros),
     SetLoss(Vec<Station>, f64),
     SetCounting(bool),
@@ -129,6 +130,11 @@ impl Medium {
         self.apply(Change::Heal(stations.into()));
     }
 
+    /// A radio that is off neither sends nor hears.
+    pub fn switch(&mut self, stations: &[Station], is_on: bool) {
+        self.apply(Change::Switch(stations.into(), is_on));
+    }
+
     pub fn is_cut(&self, station: Station) -> bool {
         self.sea.is_cut(station)
     }
@@ -147,6 +153,7 @@ impl Medium {
         match change {
             Change::Cut(stations) => self.sea.cut(&stations),
             Change::Heal(stations) => self.sea.heal(&stations),
+            Change::Switch(stations, is_on) => self.sea.switch(&stations, is_on),
             Change::Sail(stations, by, over) => self.sea.sail(self.now, &stations, by, over),
             Change::SetLoss(stations, loss) => return self.change_loss(&stations, loss),
             Change::SetCounting(counting) => return self.meter.counting = counting,

@@ -93,6 +93,7 @@ impl<F: Clone> Radio<F> {
 
     fn queue(&mut self, from: Station, to: Option<Station>, cargo: Cargo<F>) {
         match &mut self.access {
+            _ if self.medium.sea.is_off(from) => cargo.turn_away(&mut self.medium),
             Access::Channel(channel) => channel.send(&mut self.medium, from, cargo),
             Access::Links(links) => links.send(&mut self.medium, from, to, cargo),
         }
@@ -161,7 +162,7 @@ enum Cargo<F> {
 }
 
 impl<F> Cargo<F> {
-    /// The queue is full.
+    /// The queue is full, or the radio is off.
     fn turn_away(self, medium: &mut Medium) {
         if let Self::Other(hop) = self {
             medium.with_others(|others, medium| others.turn_away(medium, &hop));

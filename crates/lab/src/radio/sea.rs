@@ -26,8 +26,11 @@ pub(super) struct Sea {
     /// Anchor and drift together.
     points: Vec<Point>,
     voyages: Vec<Voyage>,
-    /// Stations hear each other only if these are equal. Zero is the side that no cut has named.
+    /// Zero is the side that no cut has named.
     sides: Vec<usize>,
+    is_off: Vec<bool>,
+    /// Stations hear each other only if these are equal. It is their side, or a number of its own for a radio that is off.
+    circles: Vec<usize>,
     /// Ranges an hour.
     drift: f64,
     /// Only these drift.
@@ -59,6 +62,8 @@ impl Sea {
             anchors,
             wanderers,
             voyages: Vec::new(),
+            is_off: vec![false; sides.len()],
+            circles: sides.clone(),
             sides,
             drift,
             boats: chart.boats(),
@@ -76,10 +81,27 @@ impl Sea {
             let next = renumbered.len();
             *side = *renumbered.entry(*side).or_insert(next);
         }
+        self.redraw_circles();
     }
 
     pub fn heal(&mut self, stations: &[Station]) {
         stations.iter().for_each(|&station| self.sides[station] = 0);
+        self.redraw_circles();
+    }
+
+    pub fn switch(&mut self, stations: &[Station], is_on: bool) {
+        stations.iter().for_each(|&station| self.is_off[station] = !is_on);
+        self.redraw_circles();
+    }
+
+    pub fn is_off(&self, station: Station) -> bool {
+        self.is_off[station]
+    }
+
+    fn redraw_circles(&mut self) {
+        for (station, circle) in self.circles.iter_mut().enumerate() {
+            *circle = if self.is_off[station] { usize::MAX - station } else { self.sides[station] };
+        }
     }
 
     pub fn is_cut(&self, station: Station) -> bool {
@@ -128,11 +150,11 @@ impl Sea {
         self.square_distance(a, b) <= (range + ROUNDING).powi(2) && a != b
     }
 
-    /// Infinite across a cut.
+    /// Infinite across a cut, and to a radio that is off.
     #[inline]
     pub fn square_distance(&self, a: Station, b: Station) -> f64 {
         let [east, north] = shifted(self.points[a], self.points[b], -1.0);
-        if self.sides[a] == self.sides[b] { east * east + north * north } else { f64::INFINITY }
+        if self.circles[a] == self.circles[b] { east * east + north * north } else { f64::INFINITY }
     }
 
     /// For each station, in rising order, the others that it is within `range` of.

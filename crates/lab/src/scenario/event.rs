@@ -90,9 +90,11 @@ pub enum Action {
     },
     Cut {
         boats: Boats,
+        radio: Option<usize>,
     },
     Heal {
         boats: Option<Boats>,
+        radio: Option<usize>,
     },
     CutBackhaul {
         boats: Boats,
@@ -111,6 +113,15 @@ pub enum Action {
     Radio {
         loss: Share,
         boats: Option<Boats>,
+        radio: Option<usize>,
+    },
+    RadioOff {
+        boats: Boats,
+        radio: Option<usize>,
+    },
+    RadioOn {
+        boats: Boats,
+        radio: Option<usize>,
     },
     Weather {
         boats: Option<Boats>,
@@ -267,11 +278,13 @@ impl Action {
             | Self::Stage { .. }
             | Self::Rollback { .. }
             | Self::Rotate {} => None,
-            Self::Heal { boats }
+            Self::Heal { boats, .. }
             | Self::HealBackhaul { boats }
             | Self::Radio { boats, .. }
             | Self::Weather { boats, .. } => boats.as_ref(),
-            Self::Cut { boats }
+            Self::Cut { boats, .. }
+            | Self::RadioOff { boats, .. }
+            | Self::RadioOn { boats, .. }
             | Self::CutBackhaul { boats }
             | Self::Destroy { boats }
             | Self::Revoke { boats }

@@ -86,6 +86,14 @@ impl Scenario {
         if let Some((Some(via), _)) = event.action.order() {
             self.check_boats(via, earlier)?;
         }
+        if let Action::Cut { radio: Some(radio), .. }
+        | Action::Heal { radio: Some(radio), .. }
+        | Action::Radio { radio: Some(radio), .. }
+        | Action::RadioOff { radio: Some(radio), .. }
+        | Action::RadioOn { radio: Some(radio), .. } = event.action
+        {
+            ensure!(radio == 1, "the scenario has no radio {radio}: [radio] is number 1");
+        }
         match &event.action {
             Action::Publish(release) => {
                 let Publish { track, version, delta, base, ref sick, ref refused_by, .. } = *release;
@@ -162,6 +170,10 @@ fn publishes(events: &[Event], wanted: Version) -> bool {
 
 fn deserialize(text: &str) -> Result<Scenario> {
     let mut document = DeTable::parse(text)?;
+    ensure!(
+        !document.get_ref().contains_key("radios"),
+        "[radios] cannot be played: a station uses only one radio"
+    );
     if let Some(DeValue::Array(events)) = document.get_mut().get_mut("event").map(Spanned::get_mut) {
         for event in events.iter_mut() {
             *event = nest(event, text)?;
