@@ -5,6 +5,7 @@
 
 mod amendment;
 mod bounded;
+mod branch;
 mod checkpoint;
 mod chunk;
 mod code;
@@ -34,6 +35,7 @@ pub mod signature_cache;
 mod signed;
 mod slice;
 mod source;
+mod split_report;
 mod stage;
 mod summary;
 mod testimony;
@@ -44,6 +46,7 @@ mod voucher;
 mod warrant;
 
 pub use amendment::{Amendment, Change, Keys};
+pub use branch::Branch;
 pub use checkpoint::{Checkpoint, Echo, EntryMark};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
@@ -76,6 +79,7 @@ pub use rotation::Rotation;
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range, places};
+pub use split_report::SplitReport;
 pub use stage::{Audience, RetryOrder, Stage};
 pub use summary::Summary;
 pub use testimony::Testimony;

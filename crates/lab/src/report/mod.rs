@@ -12,12 +12,15 @@ use serde::{Deserialize, Serialize};
 use crate::{
     checker::{self, Log, Logs, Violation},
     history::{Happening, Line, of_track},
-    radio::AirUse,
+    radio::{AirUse, OtherTrafficFigures},
     rig::RigFigures,
     scenario::{Scenario, Version},
     sickness::Sickness,
     units::{Micros, seconds},
 };
+
+/// The most boats that the summary names. The report has them all.
+const NAMED: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -35,9 +38,14 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_sick_s: Option<f64>,
     pub air: AirUse,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_traffic: Option<OtherTrafficFigures>,
     /// The boats that have no honest path along which captured boats spoil under half of the symbols.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drowned: Vec<String>,
+    /// The boats that end without the newest live release, because no station that holds it can reach them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub out_of_reach: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rig: Option<RigFigures>,
 }
@@ -70,7 +78,9 @@ pub struct RollbackFigures {
 pub(crate) struct Ending {
     pub hops: usize,
     pub air: AirUse,
+    pub other_traffic: Option<OtherTrafficFigures>,
     pub drowned: Vec<String>,
+    pub out_of_reach: Vec<String>,
     pub settled_after: Option<Micros>,
     pub unmet: Vec<String>,
     pub sicknesses: BTreeMap<Version, Sickness>,
@@ -93,7 +103,9 @@ impl Report {
             rollbacks: Vec::new(),
             longest_sick_s: None,
             air: ending.air,
+            other_traffic: ending.other_traffic,
             drowned: ending.drowned,
+            out_of_reach: ending.out_of_reach,
             rig: None,
         };
         scenario.tracks().for_each(|track| {
@@ -225,6 +237,12 @@ pub(crate) fn shown(time: Option<f64>) -> String {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}: {} boats", if self.passed() { "pass" } else { "FAIL" }, self.boats)?;
+        if !self.out_of_reach.is_empty() {
+            let (count, named) = (self.out_of_reach.len(), self.out_of_reach.iter().take(NAMED));
+            let (names, more) =
+                (Vec::from_iter(named.cloned()).join(", "), if count > NAMED { ", ..." } else { "" });
+            write!(f, ", but NOTHING CAN BRING THE RELEASE TO {count} ({names}{more})")?;
+        }
         for ReleaseFigures { version, delivered, median_s, last_s, ever_ran, .. } in &self.releases {
             let (median, last) = (shown(*median_s), shown(*last_s));
             write!(
@@ -242,6 +260,9 @@ impl fmt::Display for Report {
         write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
         if let Some(share) = busiest_share {
             write!(f, "; at most {:.1}% of the air", share * 100.0)?;
+        }
+        if let Some(other_traffic) = &self.other_traffic {
+            write!(f, "; {other_traffic}")?;
         }
         if !self.drowned.is_empty() {
             write!(f, "; {} drowned by captured boats", self.drowned.len())?;

@@ -8,6 +8,7 @@ mod exceptions;
 mod fleet;
 mod history;
 mod images;
+mod other_traffic;
 mod shores;
 mod story;
 mod tracks;
@@ -53,6 +54,8 @@ pub const MIXED: u64 = 3_000_000_000;
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
 /// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
 pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
+/// These seeds also draw other traffic.
+pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -149,6 +152,9 @@ impl Draw {
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
+        if SHARED_AIR.contains(&seed) {
+            scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
+        }
         if TRACKS.contains(&seed)
             || IMAGES.contains(&seed) && seed.is_multiple_of(2)
             || mixes_in("swarm's tracks", 3)

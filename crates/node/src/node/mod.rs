@@ -10,6 +10,7 @@ mod saving;
 mod second;
 mod spare_models;
 mod spares;
+mod split;
 mod status;
 mod summaries;
 mod tracks;
@@ -476,6 +477,7 @@ impl Node {
             });
         }
         self.review_reports();
+        self.report_split();
         self.log_sender.review(&self.cx, &self.interface, &mut self.out, &self.router);
     }
 }

@@ -72,6 +72,8 @@ pub(crate) enum Body {
     Checkpoint(Bytes),
     /// What the sender has of shore's roll call, as on the air.
     RollCall(RollCall),
+    /// Follows a shore's hello to another shore, with the part of its standing that the hello has no room for.
+    LacksMajority(bool),
 }
 
 impl Body {
@@ -147,4 +149,7 @@ pub(crate) struct Standing {
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     pub log_length: u64,
     pub trouble: Option<Trouble>,
+    /// This is so at once, whereas `trouble` says it only when it has lasted long enough for an alert.
+    #[serde(skip)]
+    pub lacks_majority: bool,
 }

@@ -8,6 +8,7 @@ mod bookmark;
 mod checkpoints;
 mod restore;
 mod second_place;
+mod voided_stages;
 mod withdrawals;
 mod witnesses;
 
@@ -40,6 +41,7 @@ pub(crate) struct Recovery {
     sought: Option<Position>,
     /// The tracks whose rollouts have been begun or resumed in this run.
     ordered: BTreeSet<TrackName>,
+    repeats: voided_stages::Repeats,
 }
 
 impl Recovery {
@@ -57,6 +59,7 @@ impl Recovery {
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
             sought: None,
             ordered: BTreeSet::new(),
+            repeats: Default::default(),
         }
     }
 
