@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, Version, role};
+use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, Trust, Version, role};
 use driftnet_store::{Job, Reading};
 use serde::{Deserialize, Serialize};
 
@@ -45,11 +45,17 @@ struct TakenHold {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct HoldOrder {
+pub(super) struct HoldOrder {
     /// The rollout key that was in force. Numbers begin again under the next, since a thief may have used them up.
     key: Public<role::Rollout>,
     number: u32,
     hold: Hold,
+}
+
+impl HoldOrder {
+    pub fn replaces(&self, other: &Self, trust: &Trust) -> bool {
+        if self.key == other.key { self.number > other.number } else { self.key == trust.keys().rollout }
+    }
 }
 
 impl ShoreHold {
@@ -149,14 +155,34 @@ impl ShoreHold {
 
     fn take(&mut self, now: Time, out: &mut Outputs, order: HoldOrder, clock: u32) {
         if self.0.as_ref().is_none_or(|it| it.order.key != order.key || it.order.number < order.number) {
-            let (left_s, saving) = (order.hold.left_s(clock), self.0.as_ref().and_then(|it| it.saving));
-            self.0 = Some(Box::new(TakenHold {
-                saving,
-                began_on: self.began_on(now),
-                ..TakenHold::new(now, order, left_s)
-            }));
+            let left_s = order.hold.left_s(clock);
+            self.replace(now, TakenHold::new(now, order, left_s));
             out.event(Event::HeardHold { seconds: left_s });
         }
+    }
+
+    /// The order and its end, unless it is for this track alone.
+    pub(super) fn order_for_every_track(&self) -> Option<(HoldOrder, Time)> {
+        let taken =
+            self.0.as_ref().filter(|it| it.order.hold.track.is_none() && it.order.number != STAND_IN)?;
+        Some((taken.order, taken.ends_at))
+    }
+
+    /// Takes an order that the boat has had for longer than this track. A stand-in may be for a later one, so it is never
+    /// cut short.
+    pub(super) fn adopt(&mut self, now: Time, trust: &Trust, order: HoldOrder, ends_at: Time) {
+        let is_due = self.0.as_ref().is_none_or(|own| match own.order.number {
+            STAND_IN => ends_at > own.ends_at,
+            _ => order.replaces(&own.order, trust),
+        });
+        if is_due {
+            self.replace(now, TakenHold { ends_at, ..TakenHold::new(now, order, 0) });
+        }
+    }
+
+    fn replace(&mut self, now: Time, next: TakenHold) {
+        let saving = self.0.as_ref().and_then(|it| it.saving);
+        self.0 = Some(Box::new(TakenHold { saving, began_on: self.began_on(now), ..next }));
     }
 
     /// `halt` gives up any move to a newer version, and returns false if one has gone too far for that.

@@ -1,15 +1,17 @@
 //! How a boat obeys the [`Instruction`]s in shore's lists.
 //!
 //! - `hold`: staying on its version for a while.
+//! - `boats_hold`: the part of that which covers every track, even one that is added later.
 //! - `log`: sending the end of its log.
 
+mod boats_hold;
 mod hold;
 mod log;
 
 use driftnet_base::{Time, backoff};
 use driftnet_release::{Instruction, MissingList, Stamp};
 
-pub(crate) use self::{hold::ShoreHold, log::LogSender};
+pub(crate) use self::{boats_hold::BoatsHold, hold::ShoreHold, log::LogSender};
 use crate::timers;
 
 /// Says when to answer an instruction again. Shore lists a boat until its answer has come, so a much later list that

@@ -27,7 +27,7 @@ use crate::{
     air::Interface,
     chunks::{ChunkTable, Transfer, Vouching},
     context::{Context, Proven, Prover},
-    instructions::LogSender,
+    instructions::{BoatsHold, LogSender},
     ledger::{Ledger, Ledgers},
     output::{Notice, Output, Outputs},
     reports::Reporter,
@@ -85,6 +85,7 @@ pub struct Node {
     leftovers: leftovers::Leftovers,
     router: Router,
     log_sender: LogSender,
+    hold: BoatsHold,
     /// A random number that tells this start from every other.
     boot: u32,
     saves: Saves,
@@ -133,6 +134,7 @@ impl Node {
             submissions: Submissions::default(),
             router: Router::new(&mut cx),
             log_sender: LogSender::default(),
+            hold: BoatsHold::default(),
             boot,
             saves: Saves::default(),
             unremoved: Vec::new(),
@@ -427,6 +429,7 @@ impl Node {
         self.review_second();
         self.review_spares();
         self.gossip.try_to_wake(&self.cx, &self.interface, &self.ledgers);
+        self.share_hold();
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;

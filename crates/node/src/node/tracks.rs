@@ -184,6 +184,16 @@ impl Node {
         self.tracks.push(track);
     }
 
+    /// A hold on the whole boat binds each of its tracks. While the second place is awaited no track moves forward, and an
+    /// order that the place is about to tell of would pass for a new one.
+    pub(super) fn share_hold(&mut self) {
+        let (now, trust) = (self.cx.now, self.ledgers.trust());
+        self.tracks.iter().for_each(|track| track.share_hold(trust, &mut self.hold));
+        if !self.gossip.waking.awaits_a_place {
+            self.tracks.iter_mut().for_each(|track| track.obey_boats_hold(now, trust, &self.hold));
+        }
+    }
+
     /// Has each track plan its versions, and the transfer fetch what those plans need.
     pub(super) fn review_versions(&mut self) {
         let Self { tracks, cx, interface, out, ledgers, gossip, table, router, transfer, .. } = self;

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Time};
-use driftnet_release::Version;
+use driftnet_release::{Trust, Version};
 use driftnet_store::Kept;
 
 use super::Track;
-use crate::ledger::Ledger;
+use crate::{instructions::BoatsHold, ledger::Ledger};
 
 /// A hold of the crew's, as the driver saves it.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +36,17 @@ impl Track {
     /// can only have fallen, so of two holds the later began on the older version.
     pub fn hold_began_on(&self, now: Time) -> Option<Version> {
         self.hold_began_on.or(self.lease_began_on).into_iter().chain(self.shore_hold.began_on(now)).min()
+    }
+
+    pub fn share_hold(&self, trust: &Trust, boats: &mut BoatsHold) {
+        boats.learn_from(trust, &self.shore_hold);
+    }
+
+    /// Call before the track's detector is given a command.
+    pub fn obey_boats_hold(&mut self, now: Time, trust: &Trust, boats: &BoatsHold) {
+        let was_held = self.shore_hold.ends_at() > now;
+        boats.bind(now, trust, &mut self.shore_hold);
+        self.shores_hold_is_beginning |= !was_held && self.shore_hold.ends_at() > now;
     }
 
     /// The second place may have missed the beginning of the latest hold.
