@@ -139,7 +139,8 @@ impl Answers {
         for boat in tracks.iter().flat_map(|fleet| &fleet.boats).filter(|boat| !boat.is_off_track) {
             let Some(&number) = self.awaited.get(&boat.name) else { continue };
             let obeyed = boat.report.as_ref().and_then(|report| report.health.shore_hold);
-            *confirmed.entry(&boat.name).or_insert(true) &= obeyed == Some(number);
+            *confirmed.entry(&boat.name).or_insert(true) &=
+                obeyed == Some(number) && !tracks.iter().any(|it| it.is_cloned(boat.id));
             replaced.extend(boat.hold_order.is_some_and(|it| it.number > number).then_some(&boat.name));
         }
         for (name, has_confirmed) in confirmed {

@@ -25,6 +25,7 @@ mod notify;
 mod own_release;
 mod publish;
 pub(crate) mod quantities;
+mod resolve_clone;
 mod restored;
 mod retry;
 mod reverts;
@@ -119,6 +120,8 @@ enum Command {
     Restore(backup::Restore),
     /// Let shore go on after a restore, or a loss in etcd, without waiting for more boats or shores
     Vouch(ClientArgs),
+    /// End the alert that two boats have one name, once only one of them is left
+    ResolveClone(resolve_clone::ResolveClone),
     /// Keep this boat, or from shore any boats, on the model that it runs for a while. A rollback overrides it
     Hold(hold::Hold),
     /// From shore, fetch the end of boats' logs, with the output of their detectors' commands
@@ -170,6 +173,7 @@ impl Command {
             Self::Boat(station) | Self::Shore(station) => Some(station),
             Self::TestNotify(station) | Self::Vouch(station) => Some(&station.local),
             Self::Token(token) => Some(&token.station().local),
+            Self::ResolveClone(resolve) => Some(&resolve.station.local),
             Self::Import(import) => Some(&import.station.local),
             Self::Backup(backup) => Some(&backup.station.local),
             _ => None,
@@ -207,6 +211,7 @@ impl Cli {
             Command::Backup(command) => command.run(format),
             Command::Restore(command) => command.run(format),
             Command::Vouch(station) => vouch::run(&station, format),
+            Command::ResolveClone(command) => command.run(format),
             Command::Hold(command) => return command.run(format),
             Command::Logs(command) => return command.run(format),
             Command::Import(command) => command.run(format),

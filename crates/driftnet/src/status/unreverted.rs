@@ -22,7 +22,8 @@ pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
     let mut listed = BTreeSet::new();
     let group = |version| {
         let boats: Vec<_> = boats(fleet, version).filter(|boat| listed.insert(boat.id)).collect();
-        let names = words::names(boats.iter().map(|boat| format!("{} ({})", boat.name, last_word(boat))));
+        let names =
+            words::names(boats.iter().map(|boat| format!("{} ({})", boat.name, last_word(fleet, boat))));
         let text = format!(
             "{} not reverted from version {version}, as far as shore knows: {names}.",
             match boats.len() {
@@ -43,8 +44,9 @@ pub fn boats(fleet: &FleetView, version: Version) -> impl Iterator<Item = &BoatV
     fleet.boats.iter().filter(move |boat| boat.unreverted_from().any(|it| it == version))
 }
 
-fn last_word(boat: &BoatView) -> String {
+fn last_word(fleet: &FleetView, boat: &BoatView) -> String {
     match boat.heard_s_ago {
+        _ if fleet.is_cloned(boat.id) => "two boats have this name".into(),
         Some(ago_s) if boat.is_current => format!("heard {} ago", words::span(ago_s)),
         _ => "not heard since shore started".into(),
     }

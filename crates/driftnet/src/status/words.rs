@@ -138,7 +138,9 @@ pub fn alert(alert: &Alert) -> String {
         Alert::Shore { .. } => {
             "See to that shore, its etcd member and its link. `driftnet status` there says more"
         }
-        Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
+        Alert::Cloned { .. } => {
+            "Enrol one under a name of its own, and then give `driftnet resolve-clone` this name. If one is not yours, revoke the boat"
+        }
         Alert::UnknownBoats => {
             "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
         }
@@ -175,7 +177,7 @@ fn trouble(alert: &Alert) -> String {
                 .into()
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
-        Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
+        Alert::Cloned { name, .. } => format!("two boats have run as {name}"),
         Alert::UnknownBoats => "shore has heard of boats that its roster lacks, and cannot watch them".into(),
     }
 }

@@ -1,3 +1,5 @@
+use rustix::process::Signal;
+
 use crate::harbour::Harbour;
 
 fn with_a_clone() -> Harbour {
@@ -18,6 +20,23 @@ fn shore_names_them_though_both_have_just_started() {
     let harbour = with_a_clone();
     let alerts = || harbour.status("shore")["fleet"]["alerts"].to_string();
     harbour.wait_until("shore alerts", || alerts().contains("cloned"));
+}
+
+#[test]
+fn one_confirms_no_hold_for_both_until_the_operator_says_that_the_other_has_gone() {
+    let mut harbour = with_a_clone();
+    harbour.wait_until("shore alerts", || harbour.at_shore("status --audit").contains("resolve-clone"));
+    ["clone", "shore"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.start("shore");
+    harbour.at_shore("hold 1h auk --timeout 0s");
+    harbour.wait_until("auk has answered", || {
+        harbour.status("shore")["fleet"]["boats"][0]["report"]["health"]["shore_hold"].is_u64()
+    });
+    assert!(harbour.at_shore("status").contains("not confirmed: auk"));
+    assert!(harbour.at_shore("hold 1h auk --timeout 30s").contains("until these confirm it: auk"));
+    harbour.at_shore("resolve-clone auk");
+    harbour.at_shore("hold 1h auk --wait --timeout 2m");
+    assert!(!harbour.at_shore("status").contains("ALERT"));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod sea;
 mod shore_alone;
 mod three_shores;
 
+mod a_clone_speaks_for_nobody;
 mod a_few_boats_decide_nothing;
 mod a_full_second_place_takes_rollbacks;
 mod a_late_entry_goes_last;

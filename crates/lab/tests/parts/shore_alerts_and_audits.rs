@@ -124,21 +124,6 @@ fn missing_lists_from_before_a_restart_are_no_second_shore() {
 }
 
 #[test]
-fn a_clone_is_named_until_one_of_the_two_falls_silent() {
-    let mut shore = ShoreAlone::new();
-    for _ in 0..3 {
-        shore.hear([7], |report| report.boot = 1);
-        shore.hear([7], |report| report.boot = 2);
-        shore.wait(600);
-    }
-    let alert = Alert::Cloned { boat: BoatId(7), name: "boat7".into() };
-    assert_eq!(shore.view().alerts, std::slice::from_ref(&alert));
-    shore.hear([7], |report| report.boot = 2);
-    shore.wait(600);
-    assert!(actions(&shore).ends_with(&[AuditAction::Alerted(alert.clone()), AuditAction::Cleared(alert)]));
-}
-
-#[test]
 fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
     let mut shore = ShoreAlone::new();
     for boot in [1, 2] {

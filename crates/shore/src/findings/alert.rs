@@ -15,7 +15,7 @@ pub enum Alert {
         /// Whether this shore leaves the reports and the verdict to the other.
         standing_by: bool,
     },
-    /// Two boats are running with one identity.
+    /// Two boats have run with one identity, and the operator has not said that one of them has gone.
     Cloned { boat: BoatId, name: String },
     /// A rotation has voided a stage of this version that was signed here.
     StageVoided(Version),

@@ -68,6 +68,8 @@ pub enum Order {
     ConfirmTokens,
     /// Go on with the orders and records that are here, though shore cannot prove that they are all.
     Vouch,
+    /// Believe the boat of this name again, since its clone has gone.
+    ResolveClone(String),
 }
 
 impl Order {
@@ -86,6 +88,7 @@ impl Order {
             | Self::RevokeToken(_)
             | Self::ConfirmTokens
             | Self::Vouch
+            | Self::ResolveClone(_)
             | Self::Hold { .. }
             | Self::Logs(_) => None,
         }

@@ -49,6 +49,8 @@ pub enum Refusal {
     Superseded { version: Version, newer: Version },
     #[error("no boat is named {0:?}; `driftnet status --boats` lists them")]
     NoSuchBoat(String),
+    #[error("shore knows of no clone of {0:?}; `driftnet status` has an alert for each boat that has one")]
+    NotCloned(String),
     #[error(
         "the labels of {0} leave it out of this track or this version; `driftnet status --boats` shows them"
     )]

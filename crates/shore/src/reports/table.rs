@@ -51,6 +51,8 @@ pub struct ReportTable {
     forbidden_since: BTreeMap<Version, (Time, Fate)>,
     /// The boats whose last word is too old to clear them of such a version.
     to_ask_again: Vec<BoatId>,
+    /// The boats that have a clone, according to shore's log.
+    clones: BTreeSet<BoatId>,
 }
 
 /// A boat's latest report that names a model. It names none while it loads one, and its detector may then still have the last.
@@ -158,6 +160,7 @@ impl ReportTable {
             relays: BTreeMap::new(),
             forbidden_since: BTreeMap::new(),
             to_ask_again: Vec::new(),
+            clones: BTreeSet::new(),
         }
     }
 
@@ -329,9 +332,24 @@ impl ReportTable {
         self.rows.iter().filter(|(_, row)| row.is_current && row.report.is_unhealthy()).map(|(&boat, _)| boat)
     }
 
-    /// The boats of which two are running.
-    pub(crate) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
-        self.rows.iter().filter(move |(_, row)| row.boots.overlap(now)).map(|(&boat, _)| boat)
+    /// The boats of which two are running, though the log does not say so.
+    pub(crate) fn new_clones(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        let overlapping = self.rows.iter().filter(move |(_, row)| row.boots.overlap(now));
+        overlapping.map(|(&boat, _)| boat).filter(|boat| !self.clones.contains(boat))
+    }
+
+    /// Takes the clones that the log has. What was said in the name of one that it no longer has may be the word of the boat
+    /// that has gone, and is forgotten.
+    pub(crate) fn follow_clones(&mut self, logged: &BTreeSet<BoatId>) {
+        for boat in self.clones.difference(logged) {
+            self.rows.remove(boat);
+            self.relays.remove(boat);
+        }
+        self.clones.clone_from(logged);
+    }
+
+    pub(crate) fn is_cloned(&self, boat: BoatId) -> bool {
+        self.clones.contains(&boat)
     }
 
     /// Whether some boat has seemed to be two since the latest list, so that it takes another to tell.

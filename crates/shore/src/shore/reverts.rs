@@ -117,7 +117,8 @@ impl Shore {
                     }
                 }
         };
-        Reverts { has_left: exposed_to.iter().copied().filter(is_left).collect(), exposed_to }
+        let may_clear = exposed_to.iter().copied().filter(|_| !self.is_cloned(boat));
+        Reverts { has_left: may_clear.filter(is_left).collect(), exposed_to }
     }
 
     /// Whether the boat runs this number or is about to, and has not shown that it means the release which has it now. A
@@ -156,7 +157,8 @@ impl Shore {
             exposed_to.iter().any(|it| has_left.binary_search(it).is_err() && is_due(it))
         };
         let boats = self.credentials.roster.ever_enrolled(trust).map(|it| it.id);
-        let boats = boats.filter(must_be_asked).filter(|&it| !trust.is_revoked(it)).collect();
+        let boats =
+            boats.filter(must_be_asked).filter(|&it| !trust.is_revoked(it) && !self.is_cloned(it)).collect();
         let fates = forbidden.versions.iter().map(|(&version, it)| (version, it.fate)).collect();
         self.reports.note_forbidden(self.now, fates, boats);
     }

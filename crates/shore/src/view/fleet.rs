@@ -47,6 +47,11 @@ pub struct FleetView {
 }
 
 impl FleetView {
+    /// Whether two boats have this one's name, so that its reports speak for neither.
+    pub fn is_cloned(&self, boat: BoatId) -> bool {
+        self.alerts.iter().any(|alert| matches!(alert, Alert::Cloned { boat: cloned, .. } if *cloned == boat))
+    }
+
     /// How many hops deep the fleet is, by its reports. A boat can claim any number, so the deepest few are left out.
     pub fn depth(&self) -> u8 {
         let reported = self.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.hops));

@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{TrackName, Version};
+use driftnet_release::{BoatId, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::exposure::{Exposures, Runners};
@@ -31,7 +31,7 @@ pub use self::{releases::PastRollback, tokens::Token};
 use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
-    findings::WithoutFallback,
+    findings::{Alert, WithoutFallback},
     orders::Rollout,
 };
 
@@ -65,6 +65,9 @@ pub(crate) struct State {
     /// Every restore in the log. Each overrules whatever was written without knowing of it, wherever that stands.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub restores: BTreeSet<EntryId>,
+    /// The boats of which shore has seen two, until the operator says that one has gone.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub clones: BTreeSet<BoatId>,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -118,6 +121,11 @@ impl State {
         }
         if let AuditAction::Amended { number, .. } = entry.action {
             self.amendments = self.amendments.max(number);
+        }
+        match entry.action {
+            AuditAction::Alerted(Alert::Cloned { boat, .. }) => _ = self.clones.insert(boat),
+            AuditAction::Cleared(Alert::Cloned { boat, .. }) => _ = self.clones.remove(&boat),
+            _ => {}
         }
         self.instructions.apply(entry);
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));

@@ -1,14 +1,16 @@
 //! What needs the operator. Each alert is worked out afresh from what shore knows, and so ends with its cause.
+//! Only that of a clone needs the operator's word.
 
+mod clones;
 mod no_fallback;
 mod recalls;
 mod stranded;
 mod strangers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_base::Time;
-use driftnet_release::Version;
+use driftnet_release::{BoatId, Version};
 
 use super::Shore;
 use crate::{findings::Alert, log::AuditAction, orders::has_twin, timers::LATELY};
@@ -17,6 +19,8 @@ use crate::{findings::Alert, log::AuditAction, orders::has_twin, timers::LATELY}
 pub(crate) struct Troubles {
     /// The alerts that this run has put in the log, and that have not ended.
     pub alerted: Vec<Alert>,
+    /// The clones that this run has entered, and that have yet to come back from the log.
+    clones_being_logged: BTreeSet<BoatId>,
     /// When the boats with no fallback were last written down.
     no_fallback_logged_at: Option<Time>,
     /// The versions that shore should have, and that no station is known to, and since when.
@@ -41,16 +45,13 @@ impl Shore {
             self.state.track(self.track).steering.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
-        let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());
-        let cloned =
-            self.reports.cloned(now).filter_map(|boat| Some(Alert::Cloned { boat, name: name(boat)? }));
         of_fleet
             .into_iter()
             .flatten()
             .chain(self.failed_recalls().into_iter().map(Alert::CannotRecall))
             .chain(self.lost_bytes())
             .chain(self.judging.older_in_doubt().map(Alert::OlderInDoubt))
-            .chain(cloned)
+            .chain(self.clone_alerts(now))
             .chain(self.shore_alerts(now))
             .collect()
     }
@@ -64,7 +65,9 @@ impl Shore {
 
     /// Writes in the audit log which alerts have begun and ended. An alert that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
+        self.log_clones();
         let (mut alerts, version) = (self.alerts(self.now), self.newest_version());
+        alerts.retain(|alert| !matches!(alert, Alert::Cloned { .. }));
         alerts.retain(|alert| self.track.is_default() || alert.is_about_a_track());
         let before = std::mem::replace(&mut self.troubles.alerted, alerts.clone());
         let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);

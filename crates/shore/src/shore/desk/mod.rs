@@ -258,6 +258,7 @@ impl Shore {
             Order::MakeToken { name, role, hash } => self.make_token(ticket, name, role, hash)?,
             Order::RevokeToken(name) => self.revoke_token(ticket, name)?,
             Order::Vouch => self.waive_proof(ticket)?,
+            Order::ResolveClone(name) => self.resolve_clone(ticket, name)?,
             Order::ConfirmTokens => self.confirm_tokens(ticket)?,
         }
         Ok(())

@@ -162,7 +162,8 @@ impl Shore {
 }
 
 fn has_confirmed(reports: &ReportTable, boat: BoatId, number: u32) -> bool {
-    reports.report(boat).is_some_and(|report| report.health.shore_hold == Some(number))
+    !reports.is_cloned(boat)
+        && reports.report(boat).is_some_and(|report| report.health.shore_hold == Some(number))
 }
 
 /// Those of the instructions that have their turn at this clock, oldest first.
