@@ -13,7 +13,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use driftnet_node::wire::MAX_DATAGRAM;
 use driftnet_release::{Content, Licence, Record, Trust, Verified};
-use driftnet_store::Contents;
+use driftnet_store::{Contents, Identity};
 
 use crate::{
     config::Config,
@@ -41,13 +41,26 @@ pub fn charter(config: &Config) -> Option<Trust> {
     Trust::from_bytes(fs::read(path(config, CHARTER)).ok()?.into()).ok()
 }
 
-/// Tells the store which boat this is, so that it knows what another has left. Call before either place is opened.
+/// Has this process's memos bear the boat's number, and ignore those that another has left.
 pub fn name_this_boat(config: &Config) {
     if let Some(trust) = charter(config) {
         driftnet_store::keep_memos_of(trust.bytes().clone());
         let plate = identity::Nameplate::aboard(&config.identity, &trust);
         plate.into_iter().for_each(|it| driftnet_store::sign_memos_as(it.number.0));
     }
+}
+
+/// Whose service record the store is to believe. `None` at shore.
+pub fn this_boat(config: &Config) -> Option<Identity> {
+    let folder = Some(&config.identity).filter(|it| !identity::roster_path(it).exists())?;
+    let plate = match charter(config) {
+        Some(trust) => identity::Nameplate::aboard(folder, &trust),
+        None => identity::Nameplate::read(folder),
+    };
+    // Damage can turn one key into another, but not the licence's into the same.
+    let licensed = identity::read_licence(folder).ok().and_then(|it| Licence::claimed(&it).ok());
+    let key = identity::read_station_key(folder).ok().map(|key| key.public());
+    Some(Identity { boat: plate.ok()?.number, key: key.filter(|_| key == licensed.map(|it| it.key)) })
 }
 
 /// The amendments are not verified here.

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use driftnet_node::LedgerError;
 use driftnet_release::{Direct, Summary, TrackName, Trust, Version};
 use driftnet_store::{
-    Contents, Disk, Done, Job, Kept, Noted, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
-    check_format,
+    Contents, Disk, Done, Identity, Job, Kept, Noted, RECORDS, RealDisk, Remembered, SecondChange, Store,
+    StoreError, check_format,
 };
 
 use crate::{
@@ -39,7 +39,7 @@ const OPENING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a shore that has lost its data folder waits for its second place.
 const LAST_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a start waits for a kept config to be copied back into a data folder that has lost it.
-const RESTORE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const RESTORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Data {
     /// Keep the lock for as long as the store is in use.
@@ -84,7 +84,13 @@ impl Data {
             found_again(&config.data, &trust, is_shore.then_some(&remembered))?;
         }
         let disk = Arc::new(DeadlineDisk::new(data.disk(), OPENING_WRITES_TIMEOUT));
-        let data = Self::open_with(&config.data, disk.clone(), Some(second_disk), remembered)?;
+        let data = Self::open_with(
+            anchor::this_boat(config),
+            &config.data,
+            disk.clone(),
+            Some(second_disk),
+            remembered,
+        )?;
         disk.clear_deadline();
         Ok(Self { late, ..data })
     }
@@ -136,10 +142,11 @@ impl Data {
 
     /// A copy of a data folder, with what a second place has `remembered`. That place is not touched.
     pub fn open_copy(folder: &Path, remembered: Remembered) -> Result<Self> {
-        Self::open_with(folder, Arc::new(RealDisk::new(folder)), None, remembered)
+        Self::open_with(None, folder, Arc::new(RealDisk::new(folder)), None, remembered)
     }
 
     fn open_with(
+        boat: Option<Identity>,
         folder: &Path,
         disk: Arc<dyn Disk>,
         second: Option<Arc<dyn Disk>>,
@@ -149,7 +156,7 @@ impl Data {
         check_format(&*disk).with_context(|| format!("cannot use {}", folder.display()))?;
         let lock = Lock::take(folder)?;
         owner::take_back(&RECORDS.map(|copy| folder.join(copy)));
-        let (store, contents) = Store::open_with(disk, Arc::new(Direct), second, remembered)
+        let (store, contents) = Store::open_as(boat, disk, Arc::new(Direct), second, remembered)
             .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
         Ok(Self { lock, store, contents, late: None })
     }
@@ -222,7 +229,7 @@ pub fn glance(config: &Config) -> Result<Contents> {
     let mut remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
     remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
-    Ok(Store::open_with(disk, Arc::new(Direct), None, remembered)?.1)
+    Ok(Store::open_as(anchor::this_boat(config), disk, Arc::new(Direct), None, remembered)?.1)
 }
 
 /// Changes nothing there, and needs no lock.

@@ -64,6 +64,17 @@ pub fn restore(second: &Path, data: &Path) -> Result<()> {
     Ok(())
 }
 
+/// A release's bytes count in whichever place they verify, and the launcher starts the second place's copy if the data
+/// folder's is damaged. This mends the latter, which is the one that the node verifies and scrubs.
+pub fn mend(second: &Path, data: &Path, release: &Release) -> Result<()> {
+    let (own, copy) = (data.join(version_folder(release)), folder_of(second, release));
+    if copy.is_dir() && open_intact(&own, release).is_err() {
+        open_intact(&copy, release)?;
+        replace_with_copy(&own, &copy)?;
+    }
+    Ok(())
+}
+
 /// Keeps the second place to the last list that is sent, on a thread of its own since either disk may hang.
 pub fn keep(config: &Config, charter: Bytes) -> io::Result<Sender<Vec<KeptSlot>>> {
     let ((lists, next), config) = (mpsc::channel::<Vec<_>>(), config.clone());

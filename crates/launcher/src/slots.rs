@@ -38,6 +38,9 @@ pub struct Slots {
     /// How often such slots have been taken back, with no steady run.
     #[serde(default)]
     pub returns: u8,
+    /// For each kind, the last slot that passed its trial and then gave up its place to a newer one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub in_reserve: Vec<Slot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,8 +73,12 @@ impl Slots {
         self.charge(slot, reason);
     }
 
+    /// If the slot has no fallback, the one in reserve becomes that.
     pub(crate) fn set_aside(&mut self, slot: &Slot, reason: &str) {
         self.count_failure(slot, reason);
+        if self.kept.iter().chain(&self.set_aside).all(|other| other.kind != slot.kind) {
+            self.kept.extend(self.in_reserve.extract_if(.., |other| other.kind == slot.kind));
+        }
         self.set_aside.push(slot.clone());
         self.strikes = 0;
     }
@@ -86,10 +93,16 @@ impl Slots {
         self.attempts.push(Attempts { slot: slot.clone(), credit, reason: reason.into() });
     }
 
-    /// The slot that ran before it stays as its fallback, and any older one of its kind goes.
+    /// The slot that ran before it stays as its fallback, and the one before that goes into reserve.
     pub fn keep(&mut self, slot: &Slot) {
         let fallback = self.kept.iter().find(|other| other.kind == slot.kind && *other != slot).cloned();
-        self.kept.retain(|other| other.kind != slot.kind || Some(other) == fallback.as_ref());
+        let gone =
+            self.kept.extract_if(.., |other| other.kind == slot.kind && Some(&*other) != fallback.as_ref());
+        let displaced = Vec::from_iter(gone).into_iter().find(|other| other != slot);
+        // A boat with no fallback has found only the package or its own file good.
+        let is_outdated = displaced.is_some() || fallback.is_none();
+        self.in_reserve.retain(|other| other != slot && !(other.kind == slot.kind && is_outdated));
+        self.in_reserve.extend(displaced);
         self.kept.insert(0, slot.clone());
     }
 
@@ -100,6 +113,7 @@ impl Slots {
     pub fn forget(&mut self, slot: &Slot) {
         self.kept.retain(|other| other != slot);
         self.set_aside.retain(|other| other != slot);
+        self.in_reserve.retain(|other| other != slot);
         self.clear_attempts(slot);
     }
 }

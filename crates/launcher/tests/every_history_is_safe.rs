@@ -109,7 +109,8 @@ fn play(mut machine: Machine, launch: &Launch, story: &[Event], reach: &mut impl
 }
 
 fn assert_falls_back_to_the_package(mut machine: Machine) {
-    let most_runs = 2 + machine.slots().kept.len() * usize::from(MOST_CRASHES);
+    let Slots { kept, in_reserve, .. } = machine.slots();
+    let most_runs = 2 + (kept.len() + in_reserve.len()) * usize::from(MOST_CRASHES);
     let is_packaged = |_| {
         let launch = machine.begin(|_| Ok(()));
         machine.end("");

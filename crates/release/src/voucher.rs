@@ -54,6 +54,11 @@ impl Licence {
         signed::sign_with(self, root, trust.fleet())
     }
 
+    /// What the bytes say, true or not.
+    pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
+        signed::peek(bytes)
+    }
+
     /// A rotation cannot reach the licences at sea, so a retired root's will do for a key that the amendments name.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Self, VerifyError> {
         let mut roots = [trust.charter().root].into_iter().chain(trust.rotations().map(|r| r.keys.root));

@@ -9,7 +9,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Kept, Reading};
+use crate::{Kept, Reading, Settled};
 
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
 ///
@@ -19,10 +19,14 @@ pub struct Contents {
     pub factory: Release,
     /// The contents of the other tracks, if these are the default track's. Each has only its own `records`, and no `notes`.
     pub tracks: Vec<Self>,
-    /// Whether the detector has been given any version of the track here.
+    /// Whether this boat has given the detector any version of the track.
     pub has_run: bool,
-    /// Another boat was the last to run on this folder.
+    /// See [`Service::is_inherited`](crate::Service::is_inherited).
     pub is_inherited: bool,
+    /// The boat has no right to the track's models, though it must obey their rollbacks.
+    pub has_only_duties: bool,
+    /// `None` unless the store was [opened by a boat](crate::Store::open_as).
+    pub service: Option<Settled>,
     /// With the amendments among `records`.
     pub trust: Trust,
     /// Those that stand, amendments first.
@@ -52,7 +56,7 @@ pub struct Contents {
     pub measurements: Option<Bytes>,
     /// The boat's last hold from shore, in the node's own format.
     pub hold: Reading<Bytes>,
-    /// What the second place has of the holds on every track.
+    /// What the second place has of the holds on every track, and of the service record.
     pub holds_in_second: Vec<Kept>,
     /// Those of any track that either place has as proof of a rollback.
     pub summaries: Vec<Verified<Summary>>,
@@ -88,6 +92,8 @@ impl Contents {
             tracks: Vec::new(),
             has_run: false,
             is_inherited: false,
+            has_only_duties: false,
+            service: None,
             trust,
             records: Vec::new(),
             deltas: Vec::new(),

@@ -92,6 +92,8 @@ pub enum Job {
     SaveMeasurements(TrackName, Bytes),
     /// Replaces [`Contents::hold`](crate::Contents::hold). No record or revert waits for it.
     SaveHold(TrackName, Bytes),
+    /// Replaces the data folder's [`ServiceRecord`](crate::ServiceRecord). No record or revert waits for it.
+    SaveServiceRecord(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -191,7 +193,10 @@ impl Job {
                 Lane::Spares
             }
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
-            Self::SaveStarts(..) | Self::SaveMeasurements(..) | Self::SaveHold(..) => Lane::Spares,
+            Self::SaveStarts(..)
+            | Self::SaveMeasurements(..)
+            | Self::SaveHold(..)
+            | Self::SaveServiceRecord(_) => Lane::Spares,
         }
     }
 
@@ -239,6 +244,7 @@ pub enum Done {
     SaveStarts(TrackName, Result<(), JobError>),
     SaveMeasurements(TrackName, Result<(), JobError>),
     SaveHold(TrackName, Result<(), JobError>),
+    SaveServiceRecord(Result<(), JobError>),
     SaveSlowestLoad(TrackName, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
@@ -276,7 +282,7 @@ pub enum JobError {
     /// A save did not reach both copies of the log.
     #[error("{1}")]
     Unsaved(Fate, std::io::Error),
-    /// A full second place has synced all that was added, except for holds, and has removed nothing.
+    /// A full second place has synced all that was added, except for holds and the service record, and has removed nothing.
     #[error("{0}")]
     OnlyAdded(std::io::Error),
     /// The disk or the computer failed, which says nothing against the bytes.

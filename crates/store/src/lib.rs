@@ -5,6 +5,7 @@
 
 mod archive;
 mod build;
+mod cache;
 mod chunks;
 mod contents;
 mod disk;
@@ -24,8 +25,8 @@ mod records;
 mod repair;
 mod scrub;
 mod second;
+mod service_record;
 mod shape;
-mod sisters_folder;
 mod sources;
 mod spare_models;
 mod spares;
@@ -45,11 +46,12 @@ pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, 
 pub use memos::{Memo, MemoWriter, Saving, keep_memos_of, sign_memos_as};
 pub use packs::{StoredDelta, chunks_in};
 pub use paths::{
-    AUDIT, CHUNKS, CURRENT, DETECTORS, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,
-    version_folder, version_in,
+    AUDIT, CHUNKS, CURRENT, DETECTORS, RECORDS, SERVICE_RECORD, VERSIONS, chunk_file, current_link, of_track,
+    parity_file, version_folder, version_in,
 };
 pub use reading::Reading;
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
+pub use service_record::{Identity, Service, ServiceRecord, Settled};
 pub use spare_models::SpareModel;
 pub use spares::{SECOND_DELTAS, SpareDelta, Spared};
 pub use store::{Store, StoreError};

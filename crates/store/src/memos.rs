@@ -48,15 +48,14 @@ pub fn sign_memos_as(boat: u16) {
     BOAT.get_or_init(|| boat);
 }
 
-pub(crate) fn this_boat() -> Option<BoatId> {
-    BOAT.get().copied().map(BoatId)
+/// The boat that a sound memo names.
+pub(crate) fn writer_of(bytes: &[u8]) -> Option<BoatId> {
+    let writer = serde_json::from_slice::<Value>(bytes).ok()?.get("station")?.as_u64()?;
+    Memo::<Value>::decode(bytes).and(writer.try_into().ok()).map(BoatId)
 }
 
-/// Whether this is a sound memo that another boat wrote.
-pub(crate) fn is_another_boats(bytes: &[u8]) -> bool {
-    let writer = serde_json::from_slice::<Value>(bytes).ok().and_then(|memo| memo.get("station")?.as_u64());
-    writer.zip(BOAT.get()).is_some_and(|(writer, own)| writer != u64::from(*own))
-        && Memo::<Value>::decode(bytes).is_some()
+fn is_another_boats(bytes: &[u8]) -> bool {
+    writer_of(bytes).zip(BOAT.get()).is_some_and(|(writer, own)| writer.0 != *own)
 }
 
 fn ensure_own_place(place: &Path) -> io::Result<()> {

@@ -13,6 +13,9 @@ pub const VERSIONS: &str = "versions";
 /// At shore: the volumes of the audit log.
 pub const AUDIT: &str = "audit";
 
+/// On a boat: its [`ServiceRecord`](crate::ServiceRecord).
+pub const SERVICE_RECORD: &str = "service-record";
+
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
 pub(crate) const STARTS: &str = "starts";
 pub(crate) const MEASUREMENTS: &str = "measurements";

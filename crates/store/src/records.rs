@@ -305,6 +305,15 @@ impl Records {
         self.keep_offered(release.track(), |&other| mark != Mark::Loaded || other == id)
     }
 
+    /// For a mark that the boat's service record overrules. It tells of no load in this run, so the detector may still have
+    /// all that it might before. The mark counts even if the disk refuses it.
+    pub fn correct_mark(&mut self, release: &Release, mark: Mark) {
+        if !mark.has_loaded() && self.has_loaded(release.id()) {
+            or_later(self.offer(release));
+        }
+        or_later(self.set_mark(release.id(), Some(mark)));
+    }
+
     /// Call when the version is removed.
     pub fn take_back(&mut self, release: &Release) -> io::Result<()> {
         let id = release.id();
@@ -376,7 +385,7 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
         match entry {
             Kept::Record(bytes) => other_records.insert(bytes),
             Kept::Note(note) => other_notes.insert(note),
-            Kept::Summary(_) | Kept::Hold(..) | Kept::HeldOn(..) => continue,
+            Kept::Summary(_) | Kept::Hold(..) | Kept::HeldOn(..) | Kept::Service(_) => continue,
         };
     }
     records.iter().for_each(|bytes| _ = other_records.remove(bytes));

@@ -18,7 +18,7 @@ use driftnet_release::{BoatId, Content, Record, TrackName, Trust, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, JobError, check_format,
+    Disk, JobError, ServiceRecord, check_format,
     durable::{Drafts, file_len, tidy},
     log::{frame, scan},
     versions::twice,
@@ -49,11 +49,19 @@ pub enum Kept {
     Hold(TrackName, Bytes, BoatId),
     /// The version that a hold, shore's or the crew's, is keeping the boat on.
     HeldOn(TrackName, Version, BoatId),
+    /// A boat's [`ServiceRecord`].
+    Service(Bytes),
 }
 
 impl Kept {
-    pub fn is_of_a_hold(&self) -> bool {
-        matches!(self, Self::Hold(..) | Self::HeldOn(..))
+    /// Whether the entry tells of the boat itself. Such an entry is replaced by a later one, and is not signed.
+    pub fn is_about_the_boat(&self) -> bool {
+        matches!(self, Self::Hold(..) | Self::HeldOn(..) | Self::Service(_))
+    }
+
+    pub fn service_record(&self) -> Option<ServiceRecord> {
+        let Self::Service(bytes) = self else { return None };
+        ServiceRecord::decode(bytes)
     }
 
     /// A boat keeps only what takes a version away, and what is needed to verify that.
@@ -152,7 +160,11 @@ impl Second {
     ) -> Result<(), JobError> {
         let state = &mut *self.state.lock().expect("no job panics");
         // A hold's entry may be wanted again before its removal has succeeded.
-        change.add.iter().filter(|it| it.is_of_a_hold()).for_each(|it| _ = state.spent.remove(&encode(it)));
+        change
+            .add
+            .iter()
+            .filter(|it| it.is_about_the_boat())
+            .for_each(|it| _ = state.spent.remove(&encode(it)));
         state.is_shores |= change.add.iter().any(|it| matches!(it, Kept::Note(_)));
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
@@ -186,9 +198,10 @@ impl Second {
     /// For a file that `error` kept from being replaced. On a full disk, its reserve still takes what is new.
     fn save_in_place(&self, state: &mut State, file: &Bytes, error: io::Error) -> Result<(), JobError> {
         let (path, (held, end)) = (Path::new(SECOND_RECORDS), scan(file));
-        // A hold changes often, and would use up the rollbacks' room.
-        let is_a_hold = |entry: &&Bytes| matches!(postcard::from_bytes(entry), Ok(Kept::Hold(..)));
-        let left_out = state.wanted.iter().filter(is_a_hold).chain(&held).cloned().collect();
+        // These would use up the rollbacks' room.
+        let changes_often =
+            |entry: &&Bytes| matches!(postcard::from_bytes(entry), Ok(Kept::Hold(..) | Kept::Service(_)));
+        let left_out = state.wanted.iter().filter(changes_often).chain(&held).cloned().collect();
         let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         if self.append(state, &left_out, end, file.len() as u64).is_err() || !is_full {
             return Err(error.into());

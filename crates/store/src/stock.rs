@@ -1,13 +1,13 @@
 //! Finds what a data folder holds of one track, from the names of its files and from its log.
 
-use driftnet_release::{BitSet, Part, Record, Release, Summary, Verified};
+use driftnet_release::{BitSet, BoatId, Part, Record, Release, Summary, Verified};
 
 use crate::{
-    Contents, Kept, Mark, Reading, Store,
+    Contents, Kept, Mark, Reading, Settled, Store,
     durable::or_later,
     packs::ChunkFiles,
     paths::{self, of_track},
-    sisters_folder::LastUser,
+    service_record::Folder,
     store::read_whole,
 };
 
@@ -22,12 +22,13 @@ pub(crate) struct Stock<'a> {
     pub from_second: &'a [Verified<Record>],
     /// What the second place has of the holds.
     pub holds: Vec<Kept>,
-    pub last_user: LastUser,
+    /// The boat that opens the store, with what its service record says.
+    pub boat: Option<(BoatId, (Folder, Settled))>,
 }
 
 impl Stock<'_> {
     /// Fills in the fields that tell of the track's versions and its detector.
-    pub fn take(&self, mut contents: Contents) -> Contents {
+    pub fn take(&mut self, mut contents: Contents) -> Contents {
         let (store, track) = (self.store, contents.factory.track());
         let read = |file| read_whole(&*store.disk, &of_track(file, track));
         // The boat can measure, count or hear these again.
@@ -45,20 +46,35 @@ impl Stock<'_> {
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));
         contents.is_unsettled = store.records().is_unsettled(track, self.from_second);
 
+        self.apply_service_record(&mut contents);
         self.add_factory(&mut contents);
         for release in self.releases.iter().filter(|release| release.track() == track) {
             let held = self.held(release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
-            contents.has_run |= store.records().is_offered(release);
+            contents.has_run |= self.boat.is_none() && store.records().is_offered(release);
             if !release.is_factory() {
                 self.add_version(&mut contents, release);
             }
         }
         store.built().extend(contents.built.iter().cloned());
         contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
-        store.inherit(self.last_user, &mut contents);
         self.follow_current(&mut contents);
         contents
+    }
+
+    fn apply_service_record(&mut self, contents: &mut Contents) {
+        let Some((boat, (folder, Settled { record, .. }))) = &mut self.boat else { return };
+        let track = contents.factory.track();
+        let service = record.tracks.entry(track).or_default();
+        let releases = self.releases.iter().filter(|release| release.track() == track);
+        let is_built = |release| self.folders.contains(&paths::name(release));
+        self.store.correct_marks(*folder, service, releases.map(|it| (it, is_built(it))));
+        if *folder == Folder::Foreign {
+            self.store.disown_files(contents);
+        }
+        (contents.has_run, contents.is_inherited) = (service.has_run, service.is_inherited);
+        contents.has_only_duties =
+            service.is_inherited && !service.has_run && !contents.trust.is_run_by(track, *boat);
     }
 
     /// The default track's counts as built even if its folder is gone, and is then repaired. Another track's may never have

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, TrackName, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, JobError, Kept, Noted, Reading, Remembered, Spared, check_format,
+    Contents, Disk, Done, Identity, Job, JobError, Kept, Noted, Reading, Remembered, Spared, check_format,
     chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -69,6 +69,18 @@ impl Store {
         second: Option<Arc<dyn Disk>>,
         remembered: Remembered,
     ) -> Result<(Self, Contents), StoreError> {
+        Self::open_as(None, disk, math, second, remembered)
+    }
+
+    /// As [`open_with`](Self::open_with). A boat gives its `identity`, and then believes of the folder only what its
+    /// [`ServiceRecord`](crate::ServiceRecord) allows.
+    pub fn open_as(
+        identity: Option<Identity>,
+        disk: Arc<dyn Disk>,
+        math: Arc<dyn Math>,
+        second: Option<Arc<dyn Disk>>,
+        remembered: Remembered,
+    ) -> Result<(Self, Contents), StoreError> {
         let drafts = Arc::<Drafts>::default();
         let mut trust = open_charter(&*disk)?;
         let charter = trust.bytes().clone();
@@ -80,7 +92,8 @@ impl Store {
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
-        let (holds_in_second, remembered): (Vec<_>, _) = remembered.into_iter().partition(Kept::is_of_a_hold);
+        let (holds_in_second, remembered): (Vec<_>, _) =
+            remembered.into_iter().partition(Kept::is_about_the_boat);
         let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
@@ -102,9 +115,9 @@ impl Store {
             unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
-        let (holds, last_user) = (holds_in_second.clone(), store.last_user());
-        let stock =
-            Stock { store: &store, releases, chunks, folders, from_second: &from_second, holds, last_user };
+        let (holds, from_second) = (holds_in_second.clone(), &from_second);
+        let boat = identity.map(|it| (it.boat, store.settle(it, &trust, &holds)));
+        let mut stock = Stock { store: &store, releases, chunks, folders, from_second, holds, boat };
         let of_track = |factory: &Release| {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {
@@ -115,7 +128,7 @@ impl Store {
         };
         let factories = trust.tracks().into_iter().skip(1).filter_map(|track| trust.factory_of(track));
         let (tracks, factory) = (factories.map(of_track).collect(), trust.factory().clone());
-        let contents = stock.take(Contents {
+        let mut contents = stock.take(Contents {
             tracks,
             checkpoints,
             summaries,
@@ -127,6 +140,7 @@ impl Store {
             second_is_blank,
             ..Contents::empty(trust, factory)
         });
+        contents.service = stock.boat.map(|(_, (_, settled))| settled);
         Ok((store, contents))
     }
 
@@ -252,6 +266,10 @@ impl Store {
                 let result =
                     self.drafts.save(&*self.disk, of_track(paths::SHORE_HOLD, track).as_ref(), &bytes);
                 Done::SaveHold(track, result.map_err(Into::into))
+            }
+            Job::SaveServiceRecord(bytes) => {
+                let result = self.drafts.save(&*self.disk, paths::SERVICE_RECORD.as_ref(), &bytes);
+                Done::SaveServiceRecord(result.map_err(Into::into))
             }
             Job::SaveStarts(track, count) => {
                 Done::SaveStarts(track, self.save_number(&of_track(paths::STARTS, track), count))

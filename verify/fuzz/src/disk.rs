@@ -5,11 +5,12 @@ use std::{fs, sync::Arc};
 
 use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Direct, Hash, Version};
-use driftnet_store::{Job, Past, RECORDS, RealDisk, Store, version_folder};
+use driftnet_store::{Identity, Job, Past, RECORDS, RealDisk, Remembered, SERVICE_RECORD, ServiceRecord, Store, version_folder};
 
 use crate::{FLEET, SECOND, joined, parts, station::Station};
 
 const FILES: [&str; 4] = ["records.b", "charter.a", "factory.index", "factory.parity"];
+const BOAT: Identity = Identity { boat: BoatId(1), key: None };
 
 pub fn run(input: &[u8]) {
     let [file, rest @ ..] = input else { return };
@@ -24,7 +25,11 @@ pub fn run(input: &[u8]) {
         let _ = fs::remove_file(folder.path().join(&name));
         fs::write(folder.path().join(name), rest).unwrap();
     }
-    let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
+    if file >> 5 & 1 == 1 {
+        fs::write(folder.path().join(SERVICE_RECORD), [rest, &Hash::of(rest).0].concat()).unwrap();
+    }
+    let boat = (file >> 7 == 1).then_some(BOAT);
+    let (store, contents) = Store::open_as(boat, disk, Arc::new(Direct), None, Remembered::default()).unwrap();
     let _ = store.recover(&contents, || false);
     store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
     store.run(Job::Forget(Past {
@@ -53,7 +58,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .map(|kind| postcard::to_stdvec(&(1u8, kind, SECOND.release.id(), Some(kind), [1u8; 12])).unwrap());
     let checkpoint = postcard::to_stdvec(&(3u8, SECOND.release.id(), [9u8; 4])).unwrap();
     let log = joined([record.clone(), mark, note, checkpoint].into_iter().chain(later_marks));
+    let mut service = ServiceRecord::new(FLEET.trust.fleet(), BOAT);
+    service.tracks.entry(Default::default()).or_default().has_run = true;
+    let service = service.encode();
     vec![
+        [&[0xa0], &service[..service.len() - size_of::<Hash>()]].concat(),
         [&[0], &log[..]].concat(),
         [vec![1], entry(&record)].concat(),
         [&[2], &FLEET.trust.bytes()[..]].concat(),

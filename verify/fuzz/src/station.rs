@@ -68,6 +68,8 @@ impl Station {
             tracks: Vec::new(),
             has_run: true,
             is_inherited: false,
+            has_only_duties: false,
+            service: None,
             short_starts: 0,
             is_planned_start: false,
             slowest_load_s: 0,

@@ -49,14 +49,14 @@ fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
 }
 
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
-    anchor::name_this_boat(config);
     let mut remembered =
         read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
     remembered.is_unread = remembered.is_unread || leads_nowhere(&config.second);
     remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
-    let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
-        .with_context(|| format!("cannot read {}", config.data.display()))?;
+    let (store, contents) =
+        Store::open_as(anchor::this_boat(config), disk, Arc::new(Direct), None, remembered)
+            .with_context(|| format!("cannot read {}", config.data.display()))?;
     let of_track = of_track(&contents, config.track)?;
     // This command may change nothing. A daemon that runs the version clears its folder of anything unsigned.
     let current = match daemon.and_then(|daemon| vouched_for(config, daemon)) {

@@ -43,7 +43,6 @@ impl Doctor {
 /// One track that cannot be recovered keeps no other from it. Only that of `--track`, or the default one, fails the command.
 pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
     let config = station.config()?;
-    crate::anchor::name_this_boat(&config);
     let data = Data::open_both(&config, timers::RECOVER_SECOND_PLACE_TIMEOUT)?;
     let is_unsure = data.contents.second_is_unread && !identity::roster_path(&config.identity).exists();
     let recover_track = |data: &Data, contents| {

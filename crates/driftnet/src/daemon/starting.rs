@@ -41,12 +41,7 @@ pub fn guard<T>(
     if role == Role::Shore {
         return start(config, DetectorRecord::default(), Data::open_ashore(config)?);
     }
-    if let Some(trust) = anchor::charter(config) {
-        driftnet_store::keep_memos_of(trust.bytes().clone());
-        Nameplate::aboard(&config.identity, &trust)
-            .into_iter()
-            .for_each(|it| driftnet_store::sign_memos_as(it.number.0));
-    }
+    anchor::name_this_boat(config);
     let is_partial = handover.as_ref().is_some_and(|handover| handover.lacks_kept_config());
     let slot = handover.as_ref().and_then(|handover| handover.commanding_slot());
     let guard = &Guard {

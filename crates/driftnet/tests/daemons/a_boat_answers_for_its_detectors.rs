@@ -359,6 +359,10 @@ fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
 
 /// Brant's data folder is replaced with a copy of auk's. Brant is left off.
 fn copy_the_data_folder(harbour: &mut Harbour) {
+    harbour.wait_until("brant's second place has its service record", || {
+        let second = Remembered::read(&RealDisk::only_to_read(harbour.path("brant/second")));
+        second.is_ok_and(|it| it.entries.iter().any(|it| it.service_record().is_some()))
+    });
     ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
     fs::remove_dir_all(harbour.path("brant/data")).unwrap();
     harbour.copy("auk/data", "brant/data");
@@ -412,7 +416,13 @@ fn a_sisters_data_folder_does_not_pass_a_boats_own_check() {
     assert_brant_stays_on_version_1(&mut harbour);
 }
 
-/// Version 0.2.0 writes no `detectors.json`.
+/// Leaves the data folder as version 0.2.0 would, which writes nothing that names the boat.
+fn strip_of_names(harbour: &Harbour, boat: &str) {
+    for file in [driftnet_store::DETECTORS, driftnet_store::SERVICE_RECORD] {
+        fs::remove_file(harbour.path(format!("{boat}/data/{file}"))).unwrap();
+    }
+}
+
 #[test]
 fn nor_does_a_folder_that_names_no_boat_put_it_in_her_stage() {
     let mut harbour = Harbour::running(&["auk", "brant"]);
@@ -420,21 +430,20 @@ fn nor_does_a_folder_that_names_no_boat_put_it_in_her_stage() {
     harbour.at_shore("stage 2 --percent 3 --pin auk --exclude brant");
     harbour.wait_running("auk", 2);
     copy_the_data_folder(&mut harbour);
-    fs::remove_file(harbour.path("brant/data/detectors.json")).unwrap();
+    strip_of_names(&harbour, "brant");
     harbour.refused("guard --config brant/driftnet.toml", &[]);
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it ran a version that no stage gives it");
     assert_brant_stays_on_version_1(&mut harbour);
 
     harbour.stop("auk", Signal::TERM);
-    fs::remove_file(harbour.path("auk/data/detectors.json")).unwrap();
+    strip_of_names(&harbour, "auk");
+    fs::remove_dir_all(harbour.path("auk/second")).unwrap();
     harbour.ok("recover --config auk/driftnet.toml");
     assert!(harbour.is_current("auk", 2), "the canary lost its own version");
 }
 
-/// A known issue: journal/bugs/2.100-a-sisters-data-folder.md.
 #[test]
-#[should_panic(expected = "it took a version that it has never checked")]
 fn nor_does_such_a_folder_pass_its_check() {
     let mut harbour = Harbour::new(&["auk", "brant"]);
     harbour.configure("brant", "[detector]\ncheck = 'sleep 600'");
@@ -442,7 +451,7 @@ fn nor_does_such_a_folder_pass_its_check() {
     harbour.release(2);
     harbour.wait_running("auk", 2);
     copy_the_data_folder(&mut harbour);
-    fs::remove_file(harbour.path("brant/data/detectors.json")).unwrap();
+    strip_of_names(&harbour, "brant");
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it took a version that it has never checked");
 }
@@ -467,14 +476,13 @@ fn with_a_voided_stage() -> Harbour {
 #[test]
 fn a_boats_own_folder_with_no_name_keeps_a_version_whose_stage_a_rotation_has_voided() {
     let harbour = with_a_voided_stage();
-    fs::remove_file(harbour.path("auk/data/detectors.json")).unwrap();
+    strip_of_names(&harbour, "auk");
+    fs::remove_dir_all(harbour.path("auk/second")).unwrap();
     harbour.ok("recover --config auk/driftnet.toml");
     assert!(harbour.is_current("auk", 2), "the boat lost its own version");
 }
 
-/// A known issue: journal/bugs/2.100-a-sisters-data-folder.md.
 #[test]
-#[should_panic(expected = "it ran a version that no stage gives it")]
 fn nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation() {
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
@@ -485,7 +493,7 @@ fn nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation() {
     harbour.ok("rotate rollout --fleet fleet --records records");
     harbour.ok("import fleet/amendments --config auk/driftnet.toml");
     copy_the_data_folder(&mut harbour);
-    fs::remove_file(harbour.path("brant/data/detectors.json")).unwrap();
+    strip_of_names(&harbour, "brant");
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it ran a version that no stage gives it");
 }

@@ -3,7 +3,6 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     process::Command,
-    time::Instant,
 };
 
 use rustix::process::Signal;
@@ -416,13 +415,18 @@ fn a_boat_that_is_enrolled_again_without_the_label_still_heeds_a_rollback() {
     harbour.at_shore("import fleet/amendments");
     harbour.start("brant");
     harbour.wait_running("brant", 1);
+    harbour.stop("brant", Signal::TERM);
+    harbour.start("brant");
+    harbour.wait_running("brant", 1);
+    let loads = "sorter 1 s1\nsorter 2 s2\n";
+    assert_eq!(harbour.read("brant/loads"), loads, "its detector was disturbed for nothing");
     harbour.on_sorter("rollback 2");
-    harbour.wait_until("the sorter leaves version 2", || !harbour.read("brant/loads").ends_with("2 s2\n"));
+    harbour.wait_until("the sorter leaves version 2", || harbour.read("brant/loads") != loads);
+    harbour.wait_until("`current` is gone", || !harbour.path("brant/data/current@sorter").is_symlink());
+    assert!(harbour.read("brant/loads").lines().skip(2).all(|line| line == "stop sorter"));
 }
 
-/// A known issue: journal/bugs/2.100-a-sisters-data-folder.md.
 #[test]
-#[should_panic(expected = "it ran a track whose label it never had")]
 fn a_sisters_data_folder_does_not_bring_her_track() {
     let (mut harbour, _) = Harbour::with_sorter("");
     harbour.release_sorter(2, "fleet/release.key");
@@ -430,12 +434,19 @@ fn a_sisters_data_folder_does_not_bring_her_track() {
     ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
     fs::remove_dir_all(harbour.path("auk/data")).unwrap();
     harbour.copy("brant/data", "auk/data");
+    // Every track's first load is due long before a release has come, been built and loaded.
+    for version in [2, 3] {
+        harbour.refused("guard --track sorter --config auk/driftnet.toml", &[]);
+        harbour.start("auk");
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+        harbour.stop("auk", Signal::TERM);
+        assert!(harbour.read("auk/loads").is_empty(), "it ran a track whose label it never had");
+    }
     harbour.start("auk");
-    let start = Instant::now();
-    harbour.wait_until("it loads the track, or 100 s have passed", || {
-        !harbour.read("auk/loads").is_empty() || start.elapsed().as_secs() > 100
-    });
-    assert!(harbour.read("auk/loads").is_empty(), "it ran a track whose label it never had");
+    harbour.ok("label auk --add gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_sorting("auk", 2);
 }
 
 /// The burst of orders puts their numbers minutes ahead of the clock.

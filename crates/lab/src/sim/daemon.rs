@@ -7,7 +7,7 @@ use std::sync::Arc;
 use driftnet_node::{Answer, Hook, Settings, Time};
 use driftnet_release::TrackName;
 use driftnet_shore::{Credentials, Station};
-use driftnet_store::{Done, Job, Remembered, Store, StoreError};
+use driftnet_store::{Done, Identity, Job, Remembered, Store, StoreError};
 
 use super::{disk::MemoryDisk, lanes::Lanes, world::World};
 use crate::{history::Happening, units::Micros};
@@ -41,8 +41,10 @@ impl Daemon {
         world: &World,
     ) -> Result<Self, StoreError> {
         let remembered = Remembered::read(&**second).unwrap_or_default();
+        let identity = Identity { boat: settings.id, key: Some(settings.key.public()) };
+        let identity = Some(identity).filter(|it| !it.boat.is_shore());
         let (store, contents) =
-            Store::open_with(disk.clone(), world.math.clone(), Some(second.clone()), remembered)?;
+            Store::open_as(identity, disk.clone(), world.math.clone(), Some(second.clone()), remembered)?;
         let node = Station::new(settings, credentials, contents, now, unix_s);
         Ok(Self {
             node,

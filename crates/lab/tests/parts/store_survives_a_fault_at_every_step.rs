@@ -182,6 +182,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::ListVolumes
         | Job::ReadVolume(_)
         | Job::SaveSummary { .. }
+        | Job::SaveServiceRecord(_)
         | Job::Scrub(_) => true,
     }
 }

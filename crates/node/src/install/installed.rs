@@ -243,6 +243,30 @@ impl Installed {
         self.built.get(&key(release)).is_some_and(|built| built.loaded)
     }
 
+    /// The versions that have loaded here, besides the factory's, each with the mark that a start should find.
+    pub fn loaded(&self) -> BTreeMap<ReleaseId, Mark> {
+        let mark = |built: &Built| match built.passed_over {
+            None => Mark::Loaded,
+            Some(Passed::Refused) => Mark::PassedOver(0),
+            Some(Passed::Damaged) => Mark::LeftDamaged,
+        };
+        let loaded = self.built.values().filter(|built| built.loaded && !built.release.is_factory());
+        loaded.map(|built| (built.release.id(), mark(built))).collect()
+    }
+
+    /// Takes versions that had loaded before the data folder was replaced. The boat may have started on an older one since,
+    /// so it counts as having fallen past them.
+    pub fn recall_loaded(&mut self, out: &mut Outputs, loaded: &BTreeMap<ReleaseId, Mark>) {
+        let unknown = self.built.values().filter(|built| !built.loaded && !self.did_not_load(&built.release));
+        let recalled =
+            unknown.filter_map(|built| Some((built.release.clone(), *loaded.get(&built.release.id())?)));
+        for (release, mark) in Vec::from_iter(recalled) {
+            let mark = if mark == Mark::Loaded { Mark::LeftDamaged } else { mark };
+            self.mark(&release, mark);
+            self.save(out, &release, mark);
+        }
+    }
+
     pub fn times_tried(&self, release: &Release) -> u8 {
         self.tried.get(&release.id()).copied().unwrap_or(0)
     }

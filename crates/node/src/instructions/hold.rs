@@ -7,7 +7,7 @@
 //! - The hold is saved in both places. Of two sound copies the later order counts, and then the one with less time left.
 //! - With a damaged copy and no sound one, the boat holds itself for long enough that shore can send the order again.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
@@ -40,6 +40,8 @@ struct TakenHold {
     /// Those bytes date from a switch, and so lack the version that it ended on.
     lacks_version: bool,
     began_on: Option<Version>,
+    /// The order has come in this run, and no place is known to have had it before.
+    is_new: bool,
     is_in_force: bool,
     answer_timer: AnswerTimer,
 }
@@ -88,10 +90,16 @@ impl ShoreHold {
         self.0.iter_mut().filter(|taken| taken.began_on.is_some()).for_each(|taken| taken.save_at = now);
     }
 
-    /// Takes up what an earlier run saved in the second place.
-    pub fn recall(&mut self, now: Time, ledger: &Ledger, saved: &Bytes) {
-        let Some(copy) = decode(saved) else { return };
+    /// Takes up what an earlier run saved in the second place. Returns whether that is the very order which this run has
+    /// taken for a new one.
+    pub fn recall(&mut self, now: Time, ledger: &Ledger, saved: &Bytes) -> bool {
+        let Some(copy) = decode(saved) else { return false };
         let copy = TakenHold::resumed(now, copy, None);
+        if let Some(own) = self.0.as_mut().filter(|own| own.is_new && own.order == copy.order) {
+            (own.is_new, own.began_on, own.save_at) = (false, copy.began_on, now);
+            own.ends_at = own.ends_at.min(copy.ends_at);
+            return true;
+        }
         let rank = |TakenHold { order, ends_at, .. }: &TakenHold| {
             let is_in_force = order.key == ledger.trust().keys().rollout;
             (order.number != STAND_IN, is_in_force, order.number, Reverse(*ends_at))
@@ -100,6 +108,7 @@ impl ShoreHold {
             let (saved, saving) = self.0.as_ref().map_or((None, None), |own| (own.saved, own.saving));
             self.0 = Some(Box::new(TakenHold { saved, saving, ..copy }));
         }
+        false
     }
 
     pub fn last_saved(&self) -> Option<Bytes> {
@@ -182,7 +191,7 @@ impl ShoreHold {
 
     fn replace(&mut self, now: Time, next: TakenHold) {
         let saving = self.0.as_ref().and_then(|it| it.saving);
-        self.0 = Some(Box::new(TakenHold { saving, began_on: self.began_on(now), ..next }));
+        self.0 = Some(Box::new(TakenHold { saving, began_on: self.began_on(now), is_new: true, ..next }));
     }
 
     /// `halt` gives up any move to a newer version, and returns false if one has gone too far for that.
@@ -204,12 +213,8 @@ impl ShoreHold {
         if now >= taken.save_at && taken.saving.is_none() {
             let began_on = if taken.is_in_force { began_on } else { taken.began_on };
             (taken.saving, taken.lacks_version) = (Some(taken.order), false);
-            taken.save_at = if left.is_zero() {
-                Time::NEVER
-            } else {
-                now + (left / 10).clamp(timers::MIN_HOLD_SAVE_INTERVAL, timers::MAX_HOLD_SAVE_INTERVAL)
-            };
-            let bytes = taken.bytes.insert(encode(taken.order, left.as_secs_f64().ceil() as u32, began_on));
+            taken.save_at = next_save(now, left);
+            let bytes = taken.bytes.insert(encode(taken.order, whole_seconds(left), began_on));
             out.job(Job::SaveHold(out.track, bytes.clone()));
         }
     }
@@ -244,15 +249,26 @@ impl TakenHold {
             bytes: None,
             lacks_version: false,
             began_on: None,
+            is_new: false,
             is_in_force: false,
             answer_timer: AnswerTimer::default(),
         }
     }
 }
 
+/// When to save again a hold that has this long `left`.
+pub(super) fn next_save(now: Time, left: Duration) -> Time {
+    let interval = (left / 10).clamp(timers::MIN_HOLD_SAVE_INTERVAL, timers::MAX_HOLD_SAVE_INTERVAL);
+    if left.is_zero() { Time::NEVER } else { now + interval }
+}
+
+pub(super) fn whole_seconds(left: Duration) -> u32 {
+    left.as_secs_f64().ceil() as u32
+}
+
 /// A hash follows, since a number that rot had raised would make the boat refuse every later hold.
 /// Version 0.2.0 ignores `began_on`.
-fn encode(order: HoldOrder, left_s: u32, began_on: Option<Version>) -> Bytes {
+pub(super) fn encode(order: HoldOrder, left_s: u32, began_on: Option<Version>) -> Bytes {
     let body = match began_on {
         Some(version) => postcard::to_stdvec(&(order, left_s, version)),
         None => postcard::to_stdvec(&(order, left_s)),
@@ -264,7 +280,7 @@ fn encode(order: HoldOrder, left_s: u32, began_on: Option<Version>) -> Bytes {
 /// The order, the seconds that are left of it, and the version that the hold began on.
 type SavedHold = (HoldOrder, u32, Option<Version>);
 
-fn decode(bytes: &Bytes) -> Option<SavedHold> {
+pub(super) fn decode(bytes: &Bytes) -> Option<SavedHold> {
     let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| Hash::of(body).0 == **hash)?;
     let ((order, left_s), rest) = postcard::take_from_bytes(body).ok()?;
     Some((order, left_s, postcard::from_bytes(rest).ok()))

@@ -7,6 +7,7 @@ mod leftovers;
 mod records;
 mod saving;
 mod second;
+mod service;
 mod spare_models;
 mod spares;
 mod status;
@@ -22,7 +23,7 @@ use driftnet_store::{Contents, Done, JobError};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::SecondPlace, spares::Spares};
+use self::{records::announce, second::SecondPlace, service::ServiceKeeper, spares::Spares};
 use crate::{
     air::Interface,
     chunks::{ChunkTable, Transfer, Vouching},
@@ -86,6 +87,7 @@ pub struct Node {
     router: Router,
     log_sender: LogSender,
     hold: BoatsHold,
+    service: Option<ServiceKeeper>,
     /// A random number that tells this start from every other.
     boot: u32,
     saves: Saves,
@@ -135,6 +137,7 @@ impl Node {
             router: Router::new(&mut cx),
             log_sender: LogSender::default(),
             hold: BoatsHold::default(),
+            service: ServiceKeeper::new(now, &contents),
             boot,
             saves: Saves::default(),
             unremoved: Vec::new(),
@@ -158,6 +161,7 @@ impl Node {
         for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
             node.table.add(&mut node.out, release, chunks.iter());
         }
+        node.resume_service();
         node.recall_holds(contents.holds_in_second);
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
@@ -302,6 +306,10 @@ impl Node {
             Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
+            // A write error is not logged, since the log's own writes show a failing disk.
+            Done::SaveServiceRecord(result) => {
+                return self.service.iter_mut().for_each(|keeper| keeper.handle_saved(now, result.is_ok()));
+            }
             Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
@@ -441,6 +449,7 @@ impl Node {
             self.review_versions();
             self.forget_the_past();
         }
+        self.review_service();
         self.poll_strategy();
         self.review_health();
     }

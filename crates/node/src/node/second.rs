@@ -28,7 +28,7 @@ pub(super) struct SecondPlace {
     /// The entries of the jobs that failed. The store remembers them, and writes them with the next.
     unsynced: Vec<Kept>,
     synced: BTreeSet<Kept>,
-    /// The entries about holds that the place has, or is being given.
+    /// The entries about the boat itself that the place has, or is being given.
     holds: Vec<Kept>,
     check_at: Time,
     /// If the place did not answer at the start: until when it is awaited.
@@ -145,7 +145,7 @@ impl Node {
         self.review_second();
     }
 
-    /// Takes the entries about holds that an earlier run left in the second place.
+    /// Takes the entries about the boat itself that an earlier run left in the second place.
     pub(super) fn recall_holds(&mut self, mut entries: Vec<Kept>) {
         // A version is capped by the latest hold, so that must be known first.
         entries.sort_by_key(|entry| matches!(entry, Kept::HeldOn(..)));
@@ -154,20 +154,22 @@ impl Node {
                 self.with_each_track(|track, shared| {
                     track.recall_hold(shared.cx.now, shared.cx.id, shared.ledger, &entry)
                 });
+                entry.service_record().into_iter().for_each(|copy| self.recall_service(&copy));
                 self.second.holds.push(entry);
             }
         }
     }
 
     fn keep_holds(&mut self) {
-        let wanted = Vec::from_iter(self.tracks.iter().flat_map(|track| track.holds_to_keep(self.cx.id)));
+        let holds = self.tracks.iter().flat_map(|track| track.holds_to_keep(self.cx.id));
+        let wanted = Vec::from_iter(holds.chain(self.service.iter().flat_map(|it| it.entry_for_second())));
         let second = &mut self.second;
         if wanted != second.holds {
             let mut spent = mem::replace(&mut second.holds, wanted.clone());
             spent.retain(|entry| !wanted.contains(entry));
             second.remove(spent);
             second.waiting.remove.retain(|entry| !wanted.contains(entry));
-            second.waiting.add.retain(|entry| !entry.is_of_a_hold());
+            second.waiting.add.retain(|entry| !entry.is_about_the_boat());
             second.waiting.add.extend(wanted);
         }
     }
@@ -203,7 +205,7 @@ impl Node {
             second.awaited_until = self.cx.now;
         }
         second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
-        second.unsynced.retain(|entry| !entry.is_of_a_hold());
+        second.unsynced.retain(|entry| !entry.is_about_the_boat());
         second.check_at = self.cx.now
             + if result.is_ok() { timers::SECOND_PLACE_INTERVAL } else { timers::SECOND_PLACE_RETRY };
         if matches!(result, Ok(()) | Err(JobError::OnlyAdded(_))) {
@@ -240,7 +242,7 @@ impl Node {
                 Kept::Record(bytes) => records.push(bytes),
                 Kept::Note(note) => notes.push(note),
                 Kept::Summary(summary) => summaries.push(summary),
-                Kept::Hold(..) | Kept::HeldOn(..) => holds.push(entry),
+                Kept::Hold(..) | Kept::HeldOn(..) | Kept::Service(_) => holds.push(entry),
             }
         }
         for record in self.ledgers.trust().clone().replay(records.clone()) {

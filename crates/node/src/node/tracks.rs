@@ -188,7 +188,7 @@ impl Node {
     /// order that the place is about to tell of would pass for a new one.
     pub(super) fn share_hold(&mut self) {
         let (now, trust) = (self.cx.now, self.ledgers.trust());
-        self.tracks.iter().for_each(|track| track.share_hold(trust, &mut self.hold));
+        self.tracks.iter().for_each(|track| track.share_hold(now, trust, &mut self.hold));
         if !self.gossip.waking.awaits_a_place {
             self.tracks.iter_mut().for_each(|track| track.obey_boats_hold(now, trust, &self.hold));
         }

@@ -44,7 +44,10 @@ impl Track {
         };
         let Shared { cx, interface, out, ledgers, ledger, gossip, table, router } = shared;
         if self.only_relays {
-            reporter.report_as_relay(cx, interface, ledger, router);
+            // That report would clear the boat of the rollback.
+            if activator.suspicion(cx.now).is_none() {
+                reporter.report_as_relay(cx, interface, ledger, router);
+            }
             return monitor.save(cx.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;

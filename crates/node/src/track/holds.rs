@@ -38,8 +38,8 @@ impl Track {
         self.hold_began_on.or(self.lease_began_on).into_iter().chain(self.shore_hold.began_on(now)).min()
     }
 
-    pub fn share_hold(&self, trust: &Trust, boats: &mut BoatsHold) {
-        boats.learn_from(trust, &self.shore_hold);
+    pub fn share_hold(&self, now: Time, trust: &Trust, boats: &mut BoatsHold) {
+        boats.learn_from(now, trust, &self.shore_hold);
     }
 
     /// Call before the track's detector is given a command.
@@ -65,7 +65,12 @@ impl Track {
     pub fn recall_hold(&mut self, now: Time, boat: BoatId, ledger: &Ledger, entry: &Kept) {
         match entry {
             Kept::Hold(track, saved, of) if (*track, *of) == (self.name, boat) => {
-                self.shore_hold.recall(now, ledger, saved);
+                if self.shore_hold.recall(now, ledger, saved)
+                    && let Some(before) = self.before_shores_hold.take()
+                {
+                    (self.hold_began_on, self.lease_began_on) = before;
+                    self.shores_hold_is_beginning = false;
+                }
                 self.activator.set_shores_hold(self.shore_hold.ends_at());
             }
             &Kept::HeldOn(track, version, of) if (track, of) == (self.name, boat) => {

@@ -9,6 +9,7 @@ mod held_version;
 mod holds;
 mod jobs;
 mod lost_list;
+mod service;
 mod status;
 mod versions;
 
@@ -49,9 +50,12 @@ pub(crate) struct Shared<'a, 'ledger> {
 
 pub(crate) struct Track {
     pub name: TrackName,
-    /// The boat has never been among those that run the track, so it has no detector to mind. One that has been goes on
-    /// obeying the track's rollbacks, whatever its labels say now.
+    /// The boat has never been among those that run the track, so it loads nothing. One that has been goes on obeying the
+    /// track's rollbacks, whatever its labels say now.
     only_relays: bool,
+    has_run: bool,
+    /// The detector may have a model that was loaded under another name, which even a relay must stop at a rollback.
+    is_inherited: bool,
     is_the_daemons_own: bool,
     retention: Retention,
     installed: Installed,
@@ -65,6 +69,9 @@ pub(crate) struct Track {
     hold_began_on: Option<Version>,
     /// The version that an earlier run saved with the crew's hold, unless a hold has begun since.
     lease_began_on: Option<Version>,
+    /// Both of those, as they were before shore's hold seemed to begin in this run. The second place may yet show that it
+    /// had begun in an earlier one.
+    before_shores_hold: Option<(Option<Version>, Option<Version>)>,
     lost_list: lost_list::LostList,
     /// The daemon may be ending so that the launcher can try this version, which must therefore stay.
     pending_at_end: Option<Release>,
@@ -113,6 +120,8 @@ impl Track {
         let mut track = Self {
             name: ledger.track(),
             only_relays,
+            has_run: contents.has_run,
+            is_inherited: contents.is_inherited,
             is_the_daemons_own: contents.is_the_daemons_own,
             retention,
             installed,
@@ -123,6 +132,7 @@ impl Track {
             shores_hold_is_beginning: false,
             hold_began_on: None,
             lease_began_on: None,
+            before_shores_hold: None,
             lost_list: Default::default(),
             pending_at_end: None,
             retries: Retries::default(),
@@ -213,12 +223,18 @@ impl Track {
             self.activator.note_amendment(gossip.waking.amended_at(cx.now));
             self.activator.note_fade(gossip.may_be_in_a_fade(cx, interface));
         }
+        if self.only_relays {
+            self.activator.stand_down(cx.now, out);
+        }
         self.activator.command(cx.now, out, ledger, &mut self.installed);
         self.activator.wake_at(cx.now)
     }
 
     pub fn handle_detector(&mut self, shared: &mut Shared, hook: Hook, answer: Answer) {
         let Shared { cx, out, ledger, .. } = shared;
+        // A relay with no commands for the track has no detector to stop, and has done its duty by removing `current`.
+        let has_no_detector = self.only_relays && self.lacks_activate() && answer == Answer::DidNotRun;
+        let answer = if has_no_detector { Answer::Passed } else { answer };
         self.activator.handle_detector(cx.now, out, ledger, &mut self.installed, hook, answer);
         // The detector has read the files after their verification, and they may have been corrupted in between.
         if let Some(loaded) = self.activator.confirmed().filter(|_| hook.loads()) {
@@ -239,6 +255,7 @@ impl Track {
             self.activator.halt(out, ledger, &mut self.installed)?;
         }
         if self.activator.set_crews_hold(now + lease) <= now && !lease.is_zero() {
+            self.before_shores_hold = None;
             self.begin_hold();
         }
         Ok(())
@@ -256,6 +273,7 @@ impl Track {
         self.shores_hold_is_beginning = shore_hold.ends_at() > cx.now
             && (!was_held || self.shores_hold_is_beginning && !shore_hold.is_in_force());
         if self.shores_hold_is_beginning {
+            self.before_shores_hold.get_or_insert((self.hold_began_on, self.lease_began_on));
             self.begin_hold();
         }
         let began_on = self.hold_began_on(cx.now);
@@ -266,7 +284,7 @@ impl Track {
 
     /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.
     pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
-        if !(self.only_relays || self.is_the_daemons_own) {
+        if (!self.only_relays || self.is_inherited) && !self.is_the_daemons_own {
             self.activator.suspect(now, ledger);
         }
     }

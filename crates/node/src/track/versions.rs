@@ -125,7 +125,7 @@ impl Track {
     pub fn needs_a_fallback(&self, ledger: &Ledger) -> bool {
         let is_bad = |release: &Release| ledger.is_rolled_back(release) || self.installed.is_damaged(release);
         let has_none = self.activator.running().and(self.activator.current()).is_none();
-        has_none && !self.only_relays || self.in_use(ledger).any(is_bad)
+        !self.only_relays && (has_none || self.in_use(ledger).any(is_bad))
     }
 
     /// Gives the detector a sound, live model, but moves nothing forward and clears nothing away.

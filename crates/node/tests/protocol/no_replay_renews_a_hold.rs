@@ -281,9 +281,7 @@ fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_vers
     assert_eq!(held_on_with_a_second_place_late_by(5), Some(2));
 }
 
-/// A known issue: journal/bugs/2.121-an-ended-lease-caps-a-hold.md.
 #[test]
-#[should_panic(expected = "it is held on the older version")]
 fn and_so_does_one_whose_second_place_takes_minutes() {
     assert!(held_on_with_a_second_place_late_by(120) == Some(2), "it is held on the older version");
 }

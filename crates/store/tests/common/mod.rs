@@ -100,6 +100,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::RestoreModel(_, result)
         | Done::SpareAudit(result)
         | Done::KeepParity(_, result)
+        | Done::SaveServiceRecord(result)
         | Done::RemoveDelta(_, result) => result,
     }
 }

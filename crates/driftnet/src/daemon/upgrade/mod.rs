@@ -37,9 +37,11 @@ pub use self::{handover::Handover, launcher::Launcher};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
+    data::RESTORE_TIMEOUT,
     kept_slots::{self, KeptSlot},
     own_tracks::{kind_of, slot_of, track_of},
     supervisor::Failure,
+    timed,
 };
 
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
@@ -99,6 +101,11 @@ impl Upgrader {
             in_slots.extend(known.filter(is_in_a_slot).cloned());
             track.runs_from_memory = kind_of(track.factory.track()) == Some(Kind::Config);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
+            if !release.is_factory() {
+                let (second, data, release) = (config.second.clone(), config.data.clone(), release.clone());
+                // If this fails, the node finds the damage and fetches the repair.
+                let _ = timed::within(RESTORE_TIMEOUT, move || kept_slots::mend(&second, &data, &release));
+            }
             start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
         let control = history.as_mut().and_then(TrialHistory::take_control);

@@ -238,9 +238,7 @@ fn a_config_that_awaits_its_repair_is_not_said_to_be_stopped() {
     harbour.wait_on("auk", CONFIG, 1);
 }
 
-/// A known issue: journal/bugs/4.120-a-damaged-config-is-reported-as-stopped.md.
 #[test]
-#[should_panic(expected = "it says that it has stopped")]
 fn nor_is_it_if_the_boat_restarts_before_the_repair() {
     let mut harbour = having_kept(&[NO_COMMANDS]);
     harbour.wait_until("the second place has a copy", || {

@@ -207,9 +207,7 @@ fn an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_t
     assert!(harbour.read("auk/by") == "own\n", "it started that detector again");
 }
 
-/// A known issue: journal/bugs/4.109-past-the-last-good-config.md.
 #[test]
-#[should_panic(expected = "it fell past its last good config")]
 fn crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped() {
     let harbour = Harbour::launched(&["auk"]);
     for version in 2..=4 {
@@ -220,7 +218,7 @@ fn crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped() {
     harbour.at_shore(&format!("rollback 4 --track {CONFIG}"));
     harbour.wait_on("auk", CONFIG, 3);
     let harbour = set_aside(harbour);
-    thread::sleep(Duration::from_secs(40));
+    harbour.wait_until("it names its config", || !harbour.status_on("auk", CONFIG)["running"].is_null());
     assert!(harbour.status_on("auk", CONFIG)["running"] == 2, "it fell past its last good config");
 }
 

@@ -222,6 +222,12 @@ impl Activator {
         self.command(now, out, ledger, installed);
     }
 
+    /// Takes the place of [`poll`](Self::poll) on a track whose models the boat may not load. No fallback is worth waiting for.
+    pub fn stand_down(&mut self, now: Time, out: &mut Outputs) {
+        self.detector.watchdog.stop_now(now);
+        self.unlink_forbidden(now, out);
+    }
+
     /// Takes note of damage and repairs since the last choice.
     fn note_damage(&mut self, now: Time, ledger: &Ledger, installed: &mut Installed) {
         // A start begins with the last-known-good, which may have been repaired.
@@ -293,10 +299,13 @@ impl Activator {
 
     /// With no model to point `current` at, it is better gone than left for a detector that restarts.
     fn unlink_if_due(&mut self, now: Time, out: &mut Outputs) {
-        if self.change.is_none()
-            && self.hung.swaps == 0
-            && self.detector.watchdog.is_repeating()
-            && now >= self.unlink_at
+        if self.change.is_none() && self.hung.swaps == 0 && self.detector.watchdog.is_repeating() {
+            self.unlink_forbidden(now, out);
+        }
+    }
+
+    fn unlink_forbidden(&mut self, now: Time, out: &mut Outputs) {
+        if now >= self.unlink_at
             && let Some(release) = self.detector.current().forbidden().next()
         {
             self.unlink_at = Time::NEVER;

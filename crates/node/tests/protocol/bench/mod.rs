@@ -152,13 +152,15 @@ impl Bench {
         config: transfer::Config,
         edit: impl FnOnce(&mut Contents),
     ) -> Self {
+        let (key, disk) = (Secret::from_seed([4; 32]), Arc::new(RealDisk::new(folder.path())));
+        let identity = Some(Identity { boat: BoatId(1), key: Some(key.public()) });
         let (store, mut contents) =
-            Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
+            Store::open_as(identity, disk, Arc::new(Direct), None, Remembered::default()).unwrap();
         edit(&mut contents);
         let node = Node::new(
             Settings {
                 id: BoatId(1),
-                key: Secret::from_seed([4; 32]),
+                key,
                 licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
                 radio,
