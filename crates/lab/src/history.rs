@@ -109,6 +109,18 @@ pub enum Happening {
         #[serde(default, skip_serializing_if = "Not::not")]
         spares_second: bool,
     },
+    /// The boat has restarted on a copy of that boat's data folder. Its second place is untouched.
+    #[serde(rename = "copy-data")]
+    CopyData {
+        from: String,
+    },
+    /// Another hull has started on a copy of all that the boat has, and runs under its name. That hull has no more lines.
+    Clone {
+        onto: String,
+    },
+    /// That hull has sailed out of everyone's range.
+    #[serde(rename = "lose-clone")]
+    LoseClone,
     Rot {
         what: Rot,
         /// Those whose model or delta was hit.
@@ -252,6 +264,13 @@ pub enum Happening {
     FalseStatus {
         version: Version,
     },
+    /// In `sim`: from now on, this shore's status says this of a boat that has a clone.
+    SaysOfClone {
+        whom: String,
+        is_alerting: bool,
+        /// Whether it clears the boat of a rollback, or calls its hold confirmed.
+        believes_it: bool,
+    },
     /// At the end, this shore reached a majority, and its log lacked an order that had been confirmed.
     OrderLost {
         order: usize,
@@ -355,7 +374,12 @@ impl Happening {
     pub fn stops(&self) -> bool {
         matches!(
             self,
-            Self::Kill | Self::PowerCut | Self::Restore { .. } | Self::Wipe { .. } | Self::Exited { .. }
+            Self::Kill
+                | Self::PowerCut
+                | Self::Restore { .. }
+                | Self::Wipe { .. }
+                | Self::CopyData { .. }
+                | Self::Exited { .. }
         )
     }
 }
@@ -427,7 +451,9 @@ impl Life {
                     acting: starts || acting && Self::Awake.after(event) == Self::Awake,
                 }
             }
-            (_, Happening::Restore { .. } | Happening::Wipe { .. }) => Self::Awake,
+            (_, Happening::Restore { .. } | Happening::Wipe { .. } | Happening::CopyData { .. }) => {
+                Self::Awake
+            }
             _ if event.stops() => Self::Down,
             (Self::Awake, Happening::Pause) => Self::Paused,
             (Self::Down, Happening::Start) | (Self::Paused, Happening::Resume) => Self::Awake,
@@ -447,7 +473,7 @@ impl Memory {
     pub fn is_lost_by(&mut self, before: Life, event: &Happening) -> bool {
         self.corrupted |= matches!(event, Happening::Rot { what: Rot::Records, .. });
         let lost = match event {
-            Happening::Restore { .. } | Happening::Wipe { .. } => true,
+            Happening::Restore { .. } | Happening::Wipe { .. } | Happening::CopyData { .. } => true,
             Happening::Start => self.corrupted && before == Life::Down,
             _ => false,
         };

@@ -78,6 +78,14 @@ fn with_tracks_shores_and_weather_mixed() {
     play(seeds);
 }
 
+#[test]
+fn and_those_seeds_have_clones_and_copied_data_folders() {
+    let drawn = swarm::drawn(swarm::MIXED..swarm::MIXED + 60).unwrap();
+    for what in ["clone", "copy-data"] {
+        assert!(drawn.count("events", what) >= 8, "{what}:\n{drawn}");
+    }
+}
+
 /// An open bug: see journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {

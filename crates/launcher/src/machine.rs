@@ -95,6 +95,7 @@ impl Machine {
         if let Some(least_proven) = slots.kept.first().cloned().filter(|_| slots.strikes >= MOST_STRIKES) {
             slots.set_aside(&least_proven, "the boat kept restarting");
         }
+        slots.draw_on_reserve();
         Self { slots, ..Self::default() }
     }
 

@@ -73,14 +73,20 @@ impl Slots {
         self.charge(slot, reason);
     }
 
-    /// If the slot has no fallback, the one in reserve becomes that.
     pub(crate) fn set_aside(&mut self, slot: &Slot, reason: &str) {
         self.count_failure(slot, reason);
-        if self.kept.iter().chain(&self.set_aside).all(|other| other.kind != slot.kind) {
-            self.kept.extend(self.in_reserve.extract_if(.., |other| other.kind == slot.kind));
-        }
         self.set_aside.push(slot.clone());
         self.strikes = 0;
+        self.draw_on_reserve();
+    }
+
+    /// A slot that is set aside, and has no fallback, gets the one in reserve.
+    pub(crate) fn draw_on_reserve(&mut self) {
+        let count = |slots: &[Slot], kind| slots.iter().filter(|it| it.kind == kind).count();
+        let is_needed =
+            |it: &mut Slot| (count(&self.kept, it.kind), count(&self.set_aside, it.kind)) == (0, 1);
+        let needed = Vec::from_iter(self.in_reserve.extract_if(.., is_needed));
+        self.kept.extend(needed);
     }
 
     pub(crate) fn take_back(&mut self) {

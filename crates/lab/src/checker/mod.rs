@@ -2,6 +2,7 @@
 //! one boat's lines at a time against what was signed.
 
 mod alone;
+mod clones;
 mod disk;
 mod fallback;
 mod integrity;
@@ -58,7 +59,11 @@ fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
     for (&boat, log) in &boats {
         let breaches = [
             integrity::check(log, &signed),
-            rollback::check(log, &boats),
+            [
+                rollback::check(log, &boats),
+                if track.is_default() { clones::check(log, &boats) } else { Vec::new() },
+            ]
+            .concat(),
             fallback::check(is_shore(history, boat), log),
             staging::check(boat, log, &signed),
         ];

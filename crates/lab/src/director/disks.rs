@@ -46,6 +46,8 @@ pub enum Tamper {
     CutPower,
     /// In one place, or else in both.
     Strike(Mishap, Option<Site>),
+    /// Put a copy of this boat's data folder in the place of its own.
+    CopyData(Station),
     Snapshot,
     Fill,
     Free,
@@ -59,9 +61,12 @@ pub enum Tamper {
 type Spot = (PathBuf, u64);
 
 impl Tamper {
-    /// Whether the data folder is put back to what it once was.
+    /// Whether the data folder is put back to what it once was, or replaced by another.
     pub fn replaces_data(&self) -> bool {
-        matches!(self, Self::Strike(Mishap::Restore | Mishap::Wipe, None | Some(Site::Data)))
+        matches!(
+            self,
+            Self::Strike(Mishap::Restore | Mishap::Wipe, None | Some(Site::Data)) | Self::CopyData(_)
+        )
     }
 }
 

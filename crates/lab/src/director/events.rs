@@ -147,6 +147,12 @@ impl Director<'_> {
             Action::Snapshot { .. } => return on_disks((Tamper::Snapshot, Happening::Snapshot)),
             Action::Restore { place, .. } => return on_disks(strike(Mishap::Restore, place)),
             Action::Wipe { place, .. } => return on_disks(strike(Mishap::Wipe, place)),
+            Action::CopyData { ref from, .. } => return self.copy_data(now, &chosen, from, fleet),
+            Action::Clone { ref onto, .. } => return self.clone_onto(now, &chosen, onto, fleet),
+            Action::LoseClone { .. } => {
+                chosen.iter().for_each(|&boat| fleet.lose_clones(boat));
+                Happening::LoseClone
+            }
             Action::FillDisk { .. } => return on_disks((Tamper::Fill, Happening::FillDisk)),
             Action::FreeDisk { .. } => return on_disks((Tamper::Free, Happening::FreeDisk)),
             Action::ReadOnly { place, .. } => return on_disks(strike(Mishap::ReadOnly, place)),

@@ -167,6 +167,12 @@ impl Knowledge {
             Happening::Snapshot => state.snapshot = Some(state.corrupt.clone()),
             Happening::Restore { .. } => state.corrupt = state.snapshot.clone().unwrap_or_default(),
             Happening::Wipe { .. } => state.corrupt.clear(),
+            Happening::CopyData { ref from } => {
+                let sister = self.stations[chart.find(from).expect("the director found her")].clone();
+                let state = &mut self.stations[station];
+                (state.corrupt, state.corrupted_up_to) =
+                    (sister.corrupt, sister.corrupted_up_to.max(state.corrupted_up_to));
+            }
             Happening::Rot { what: Rot::Running, ref versions } => {
                 state.running.take_if(|running| versions.contains(running));
                 state.corrupt.extend(versions);

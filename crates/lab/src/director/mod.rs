@@ -3,6 +3,7 @@
 
 mod blame;
 mod company;
+mod copies;
 mod disks;
 mod events;
 mod knowledge;
@@ -112,6 +113,14 @@ pub trait Fleet {
         bail!("only `sim` can revoke boats")
     }
 
+    /// Starts a `hull` that is down on a copy of all of a boat's folders. Nothing that it does goes into the history.
+    fn start_clone(&mut self, _boat: Station, _hull: Station) -> Result<()> {
+        bail!("only `sim` can clone a boat")
+    }
+
+    /// Takes the boat's clones off the air.
+    fn lose_clones(&mut self, _boat: Station) {}
+
     /// Kills, starts, pauses, resumes or captures a station. `from` and `to` always differ.
     fn set_life(&mut self, station: Station, from: Life, to: Life);
 
@@ -148,6 +157,7 @@ pub struct Director<'a> {
     knowledge: Knowledge,
     other_tracks: Vec<Knowledge>,
     company: Company,
+    clones: copies::Clones,
     /// In step with the scenario's events.
     events: Vec<Progress>,
     refusals: Vec<String>,
@@ -176,6 +186,7 @@ impl<'a> Director<'a> {
             knowledge: Knowledge::new(scenario, TrackName::DEFAULT),
             other_tracks: scenario.other_tracks().map(|track| Knowledge::new(scenario, track)).collect(),
             company: Company::default(),
+            clones: Default::default(),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
             staging_since: None,
@@ -250,6 +261,7 @@ impl<'a> Director<'a> {
         let limit = self.scenario.warm_up.0 + self.scenario.limit.0;
         if self.fire_due(now.min(limit), fleet) || now >= self.next_review.min(limit) {
             self.review(now, fleet);
+            self.watch_clones(now, fleet);
             self.next_review = now + REVIEW_EVERY;
         }
         let quiet_since =

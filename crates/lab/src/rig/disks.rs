@@ -67,6 +67,9 @@ impl Disks {
         if let Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) = tamper {
             bail!("only `sim` can make a disk read-only");
         }
+        if let Tamper::CopyData(_) = tamper {
+            bail!("only `sim` can give a boat another's data folder");
+        }
         if let Tamper::Fail(..) = tamper {
             bail!("only `sim` can make a disk fail for a while");
         }
@@ -96,7 +99,9 @@ impl Disks {
             }
             Tamper::Fill => volume.map_or(Ok(()), Volume::fill),
             Tamper::Free => volume.map_or(Ok(()), Volume::free),
-            Tamper::Fail(..) | Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) => {
+            Tamper::Fail(..)
+            | Tamper::CopyData(_)
+            | Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) => {
                 unreachable!("`can` refused it")
             }
             Tamper::Snapshot => {

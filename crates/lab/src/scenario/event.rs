@@ -148,6 +148,17 @@ pub enum Action {
         boats: Boats,
         place: Option<Site>,
     },
+    CopyData {
+        boats: Boats,
+        from: String,
+    },
+    Clone {
+        boats: Boats,
+        onto: String,
+    },
+    LoseClone {
+        boats: Boats,
+    },
     Rot {
         boats: Boats,
         what: Rot,
@@ -285,6 +296,9 @@ impl Action {
             | Self::Snapshot { boats }
             | Self::Restore { boats, .. }
             | Self::Wipe { boats, .. }
+            | Self::CopyData { boats, .. }
+            | Self::Clone { boats, .. }
+            | Self::LoseClone { boats }
             | Self::Rot { boats, .. }
             | Self::FillDisk { boats }
             | Self::FreeDisk { boats }

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use super::{
     backhaul::Backhaul,
     boat::Boat,
+    clones::Clones,
     disk::MemoryDisk,
     errands::Errand,
     notes::Note,
@@ -48,6 +49,7 @@ pub(super) struct SimFleet {
     /// What each disk holds at first, and after a wipe.
     provisioned: Vec<Arc<MemoryDisk>>,
     boats: Vec<Boat>,
+    clones: Clones,
     /// One for each boat. They are kept apart from the boats, since the radio writes to them millions of times a
     /// second.
     inboxes: Vec<Vec<Incoming>>,
@@ -100,6 +102,7 @@ impl SimFleet {
             radio: Radio::new(scenario),
             backhaul: Backhaul::new(scenario),
             boats: boats.collect(),
+            clones: Clones::default(),
             inboxes: stations.clone().map(|_| Vec::new()).collect(),
             due: vec![0; stations.len()],
             outboxes: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
@@ -166,6 +169,7 @@ impl SimFleet {
                 self.due[station] = start;
             }
             self.run_boats(start, &mut record);
+            self.clones.readdress(&mut self.sent, self.radio.medium());
             self.sent.iter().for_each(&mut tap);
             self.run_radio();
         }
@@ -375,8 +379,24 @@ impl Fleet for SimFleet {
         if tamper.replaces_data() {
             self.backhaul.lose_disk(station);
         }
+        if let Tamper::CopyData(sister) = tamper {
+            let image = self.boats[sister].image(self.now);
+            self.boats[station].take_data_folder(&image);
+        }
         self.boats[station].tamper(self.now, tamper, &self.provisioned[station]);
         Ok(())
+    }
+
+    fn start_clone(&mut self, boat: Station, hull: Station) -> Result<()> {
+        let image = self.boats[boat].image(self.now);
+        self.boats[hull].become_a_clone(boat, &image);
+        self.clones.add(boat, hull);
+        self.set_life(hull, Life::Down, Life::Awake);
+        Ok(())
+    }
+
+    fn lose_clones(&mut self, boat: Station) {
+        self.clones.remove(boat).into_iter().for_each(|hull| self.set_life(hull, Life::Awake, Life::Down));
     }
 
     fn lacks_manifest(&self, station: Station, version: u32) -> bool {

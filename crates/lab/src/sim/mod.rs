@@ -9,6 +9,7 @@ mod backhaul;
 mod boat;
 mod captured;
 mod clock;
+mod clones;
 mod daemon;
 pub mod disk;
 mod errands;

@@ -156,6 +156,7 @@ fn went_to_a_sound_fallback(violation: &Violation, history: &[Line]) -> bool {
             Happening::Rot { what: Rot::Running, versions } => sound.retain(|ran| !versions.contains(ran)),
             Happening::Rot { what: Rot::Records, .. }
             | Happening::Wipe { .. }
+            | Happening::CopyData { .. }
             | Happening::Restore { .. } => sound.clear(),
             _ => {}
         }

@@ -3,6 +3,7 @@
 //!
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
+mod copies;
 mod drawn;
 mod exceptions;
 mod fleet;
@@ -120,6 +121,23 @@ fn later_tactic(seed: u64) -> Option<Tactic> {
     }
 }
 
+/// Puts whatever events `draw` gives before each event up to the end of the faults, and `last` after that.
+fn before_the_calm(scenario: &str, mut draw: impl FnMut() -> Option<String>, last: &str) -> String {
+    let lines: Vec<_> = scenario.split_inclusive('\n').collect();
+    let ends_the_faults = |line: &&str| line.contains("'destroy'") || line.contains("['all', 'shore']");
+    let last_fault = lines.iter().rposition(ends_the_faults).expect("every story ends its faults");
+    let (faulty, calm) = lines.split_at(last_fault + 1);
+    let mut text = String::new();
+    for line in faulty {
+        // `same` names the boats of the event just before, so nothing may come between the two.
+        if line.contains("do = ") && !line.contains("'same'") {
+            text.extend(draw());
+        }
+        text += line;
+    }
+    text + last + &calm.concat()
+}
+
 struct Draw {
     seed: u64,
     scenario: String,
@@ -140,12 +158,18 @@ impl Draw {
             }
             story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed))
         };
-        let Fleet { model, stations, radio, positions, .. } = fleet;
+        let Fleet { boats, model, stations, radio, mut positions, .. } = fleet;
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
         if TRACKS.contains(&seed) || mixes_in("swarm's tracks", 3) {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
+        }
+        if mixes_in("swarm's copied folders", 3) {
+            scenario = copies::add_copied_folders(&scenario, boats, dice(seed, "swarm's copied folders", 0));
+        }
+        if mixes_in("swarm's clone", 4) {
+            scenario = copies::add_clone(&scenario, boats, &mut positions, dice(seed, "swarm's clone", 0));
         }
         if mixes_in("swarm's weather", 2) {
             scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));

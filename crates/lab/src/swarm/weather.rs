@@ -5,27 +5,20 @@
 
 use rand::RngExt;
 
-use super::fleet::pick;
+use super::{before_the_calm, fleet::pick};
 use crate::seed::Dice;
 
 /// The weather changes before one event in so many.
 const CHANGES_ONE_IN: u32 = 5;
 
 pub fn add(scenario: &str, mut dice: Dice) -> String {
-    let lines: Vec<_> = scenario.split_inclusive('\n').collect();
-    let ends_the_faults = |line: &&str| line.contains("'destroy'") || line.contains("['all', 'shore']");
-    let last_fault = lines.iter().rposition(ends_the_faults).expect("every story ends its faults");
-    let (stormy, calm) = lines.split_at(last_fault + 1);
-    let mut text = String::new();
-    for line in stormy {
-        // `same` names the boats of the event just before, so nothing may come between the two.
-        if line.contains("do = ") && !line.contains("'same'") && dice.random_ratio(1, CHANGES_ONE_IN) {
+    let draw = || {
+        dice.random_ratio(1, CHANGES_ONE_IN).then(|| {
             let boats = pick(&mut dice, &["all", "all", "group:near", "group:far", "boat1"]);
-            text += &change(boats, pick(&mut dice, &[0.0, -0.1, -0.3, -0.6]), pick(&mut dice, &[0, 5, 20]));
-        }
-        text += line;
-    }
-    text + &change("all", 0.0, 0) + &calm.concat()
+            change(boats, pick(&mut dice, &[0.0, -0.1, -0.3, -0.6]), pick(&mut dice, &[0, 5, 20]))
+        })
+    };
+    before_the_calm(scenario, draw, &change("all", 0.0, 0))
 }
 
 fn change(boats: &str, by: f64, ramp_s: u32) -> String {

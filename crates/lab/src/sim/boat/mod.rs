@@ -1,5 +1,6 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
+mod copies;
 mod tampering;
 
 use std::{
@@ -59,6 +60,8 @@ pub(super) struct Boat {
     pub notebook: Option<Box<Notebook>>,
     /// Whether the lab has changed the boat since its last turn.
     pub is_disturbed: bool,
+    /// The boat under whose name this hull runs, if not its own.
+    pub clone_of: Option<Station>,
     role: StationRole,
     now: Micros,
     frames_sent: u64,
@@ -104,6 +107,7 @@ impl Boat {
             from_backhaul: Vec::new(),
             notebook: Notebook::new(station),
             is_disturbed: true,
+            clone_of: None,
             role,
             now: 0,
             frames_sent: 0,
@@ -248,7 +252,8 @@ impl Boat {
     }
 
     fn settings(&mut self, world: &World) -> Settings {
-        let id = world.chart.id(self.station);
+        let named = self.clone_of.unwrap_or(self.station);
+        let id = world.chart.id(named);
         let retention = if id.is_shore() { Retention::SHORE } else { Retention::BOAT };
         // As in a config, a limit that is set holds for shore too.
         let shelved = if world.kept_deltas == retention.deltas { retention.shelved } else { 0 };
@@ -256,7 +261,7 @@ impl Boat {
         Settings {
             id,
             key: key(world.seed, id),
-            licence: world.licences[self.station].clone(),
+            licence: world.licences[named].clone(),
             frame_key: world.frame_key.clone(),
             radio: if is_uncapped { driftnet_node::Radio { share: 1.0, ..world.radio } } else { world.radio },
             strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
@@ -456,7 +461,8 @@ impl Boat {
     }
 
     fn note(&mut self, events: impl IntoIterator<Item = Happening>) {
-        self.lines.extend(events.into_iter().map(|event| (self.now, event)));
+        self.lines
+            .extend(events.into_iter().filter(|_| self.clone_of.is_none()).map(|event| (self.now, event)));
     }
 
     /// Does nothing unless the run is watched.

@@ -38,6 +38,8 @@ impl Boat {
                 .into_iter()
                 .filter(|&place| only.is_none_or(|only| only == place))
                 .for_each(|place| self.strike(mishap, place, provisioned)),
+            // The fleet brings the sister's folder.
+            Tamper::CopyData(_) => {}
             Tamper::Fill | Tamper::Free => {
                 disks.iter().for_each(|disk| disk.set_full(tamper == Tamper::Fill))
             }
