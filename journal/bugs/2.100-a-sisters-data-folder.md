@@ -28,12 +28,8 @@ rotation had voided its stage and kept a narrower one. The rule now holds only i
 `a_boat_that_is_enrolled_again_without_the_label_still_heeds_a_rollback` and
 `a_boats_own_folder_with_no_name_keeps_a_version_whose_stage_a_rotation_has_voided`.
 
-**Cost.** One small read at each start, and a boat with a named sister's folder starts on the factory model.
+**The last fix.** [The service record](../422-the-service-record.md) replaced all of these rules. `a_sisters_data_folder_does_not_bring_her_track`,
+`nor_does_such_a_folder_pass_its_check` and `nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation` now pass.
 
-**What is left.** Any sister's folder can bring a track. One with no name is believed about a version that is staged for both boats,
-and after a rotation about any version. So it passes the boat's `check` and its hold. Nothing that the store reads sets it apart from the boat's own folder, in which the boat passed that
-`check`, or has since lost the label: the records keep only a label's latest members. To distrust it would send every boat to its factory model at
-the upgrade. A name in the second place alone is no proof either, since a full disk or one lost file leaves just that.
-`a_sisters_data_folder_does_not_bring_her_track`, `nor_does_such_a_folder_pass_its_check` and
-`nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation` are expected to fail. The packaged `guard` and `recover` of 0.2.0 believe any folder until
+**What is left.** A folder from 0.2.0 is believed by a boat that has no record yet. The packaged `guard` and `recover` of 0.2.0 believe any folder until
 the new daemon has opened it.

@@ -21,6 +21,6 @@ second place. No move forward begins in that time, so the wait puts no model at 
 
 **Cost.** A boat whose second place hangs confirms a hold a minute after its start at the earliest.
 
-**What is left.** After that minute the boat goes by what it knows, so a place that is slower still can leave it held on the older
-version. A longer wait would keep a boat with a dead second disk from ever confirming a hold, or moving forward.
-`and_so_does_one_whose_second_place_takes_minutes` is expected to fail.
+**A place that is slower still.** After that minute the boat goes by what it knows. A longer wait would keep a boat with a dead second disk from ever
+confirming a hold. So the boat now remembers that it took the order for a new one, and takes that back if the second place turns out to have the same order.
+The test is `and_so_does_one_whose_second_place_takes_minutes`.

@@ -16,6 +16,6 @@
 
 **Cost.** A boat that runs an older program or config reads the newer one once at each start.
 
-**What is left.** Until the repair the boat runs its older program, although the second place has a sound copy. `a_damaged_program_runs_on_from_the_second_place` is expected to fail.
+**What is left.** A program that is found damaged at a start is [mended from the second place](../422-the-service-record.md). If it is damaged while it runs, the boat runs its older program until the repair, although the second place has a sound copy. `a_damaged_program_runs_on_from_the_second_place` is expected to fail.
 
 **An attempt that failed.** The daemon asked for a trial of the same slot, and the launcher did start the second place's copy. But the node verifies only the data folder's, found it damaged at once, and fell back again 3 s after the start. A daemon that ignored this would run a file that nothing scrubs, and could not tell whether the launcher had given it the sound copy.

@@ -14,4 +14,6 @@
 
 **Cost.** The boat runs its own file for about 20 s on the way.
 
-**What is left.** A boat that has set its only slot aside for crashes still runs its own file. A trial is the daemon's only way to give the launcher a slot, and any trial makes the launcher drop what is set aside. Three power cuts would then cost a boat its newest config until it hears shore, whereas today it tries that config again after two minutes. A mend needs a new message to the launcher, which a release by radio cannot replace. `crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped` is expected to fail.
+**Crashes.** A boat that had set its only slot aside still ran its own file. A trial is the daemon's only way to give the launcher a slot, and any trial makes the launcher drop what is set aside. So the launcher itself now keeps the slot that it last dropped in reserve, and runs that. The test is `crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped`.
+
+**What is left.** A release by radio cannot replace the launcher, so this needs the new package.

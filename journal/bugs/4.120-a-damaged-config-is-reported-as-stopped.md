@@ -11,6 +11,5 @@ the node only repairs the file. The node asks for no fallback, and the boat goes
 
 **Test.** `a_config_that_awaits_its_repair_is_not_said_to_be_stopped`.
 
-**What is left.** A boat that starts again before the repair runs the second place's copy, but cannot verify its own, and so still reports no version on
-that track until the repair. The node confirms only a version that it has verified in the data folder, and to skip that would
-open a way past promise 1. `nor_is_it_if_the_boat_restarts_before_the_repair` is expected to fail.
+**A restart before the repair.** The boat then ran the second place's copy, but could not verify its own, and so reported no version. The daemon now
+mends its own from that copy as it starts, and the node verifies it as usual. The test is `nor_is_it_if_the_boat_restarts_before_the_repair`. On a data folder that takes no writes, the boat still reports none.
