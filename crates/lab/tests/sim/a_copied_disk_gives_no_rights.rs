@@ -19,7 +19,7 @@ fn runs(run: &Run, boat: &str, version: u32) -> Vec<f64> {
 fn a_boat_starts_on_its_own_version_in_a_sisters_folder_and_keeps_its_own_hold() {
     let events = [
         release("at = '0s'", 2, ""),
-        at(200, "hold", "boats = 'all'\nfor = '20m'"),
+        at(200, "hold", "boats = 'all'\nfor = '12m'"),
         at(260, "hold", "boats = 'boat11'\nfor = '0s'"),
         release("at = '300s'", 3, ""),
         at(500, "copy-data", "boats = 'boat12'\nfrom = 'boat11'"),
@@ -31,7 +31,7 @@ fn a_boat_starts_on_its_own_version_in_a_sisters_folder_and_keeps_its_own_hold()
         assert!(runs(&run, "boat11", 3)[0] < 500.0);
         assert!(runs(&run, "boat12", 1).iter().all(|&t| t < 200.0), "it fell to the factory model");
         assert!(runs(&run, "boat12", 2).iter().any(|t| (500.0..530.0).contains(t)));
-        assert!(runs(&run, "boat12", 3)[0] > 1395.0, "its hold was ended");
+        assert!(runs(&run, "boat12", 3)[0] > 915.0, "its hold was ended");
     }
 }
 
@@ -66,7 +66,7 @@ fn with_a_clone(radio: &str) -> Run {
         at(520, "start", "boats = 'shore'"),
         at(600, "rollback", "version = 2"),
         at(700, "hold", "boats = 'boat5'\nfor = '1m'"),
-        at(1800, "heal", ""),
+        at(1000, "heal", ""),
     ];
     Run::passing(radio, &events, "running = 1")
 }

@@ -68,3 +68,13 @@ fn a_hold_that_has_ended_or_is_for_one_track_binds_no_later_track() {
     let sonar = declare(&mut boat, "sonar");
     assert_eq!([TrackName::DEFAULT, sonar].map(|track| minutes_left(&boat, track)), [60, 0]);
 }
+
+#[test]
+fn the_boats_hold_outlasts_a_restart_though_no_track_has_it_any_more() {
+    let mut boat = held();
+    order(&mut boat, 1603, 0, Some(TrackName::DEFAULT));
+    boat = boat.restart();
+    let sonar = declare(&mut boat, "sonar");
+    assert_eq!(minutes_left(&boat, TrackName::DEFAULT), 0);
+    assert!((50..=51).contains(&minutes_left(&boat, sonar)));
+}

@@ -158,8 +158,10 @@ fn with_no_sound_copy_a_boat_holds_itself_until_shore_can_repeat_the_order() {
     let damaged = || {
         let mut boat = Bench::new();
         left_after(&mut boat, &order);
-        std::fs::remove_file(boat.path("shore-hold")).unwrap();
-        std::fs::write(boat.path("shore-hold"), "rot").unwrap();
+        for copy in ["shore-hold", driftnet_store::SERVICE_RECORD] {
+            std::fs::remove_file(boat.path(copy)).unwrap();
+            std::fs::write(boat.path(copy), "rot").unwrap();
+        }
         boat.restart()
     };
     let mut boat = damaged();
