@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 from check import release, roll_back, upgrade
-from stations import Fleet, enter_own_network, wait_until
+from stations import DETECTOR, Fleet, enter_own_network, wait_until
 
 HELD = "auk"
 # This boat is never held, and shows that a release has come.
@@ -44,13 +44,18 @@ def take_a_turn(fleet: Fleet, good: int) -> None:
     roll_back(fleet, good + 1, HELD, FREE)
     fleet.run("shore", f"hold 6h {HELD} --wait --timeout 3m")
     release(fleet, good + 2, FREE)
-    wait_until("the held boat has built it", lambda: any((fleet.home / HELD).glob(f"data/versions/{good + 2}-*")))
+    wait_until(
+        "the held boat has built it", lambda: any((fleet.home / HELD).glob(f"data/versions/{good + 2}-*"))
+    )
     assert fleet.loaded(HELD) == str(good)
 
 
 def check(home: Path, released: Path, new: Path) -> None:
     fleet = Fleet(home, released, [FREE, "shore", HELD], rate="50Mbps")
     fleet.programs.update({"shore": new, HELD: new})
+    for boat in HELD, FREE:
+        # With no `health`, a boat measures no baseline before it switches.
+        fleet.configure(boat, DETECTOR.split("health")[0])
     fleet.start(*fleet.line)
     for good, next_program in (2, released), (5, new):
         take_a_turn(fleet, good)
