@@ -86,6 +86,13 @@ fn and_those_seeds_have_clones_and_copied_data_folders() {
     }
 }
 
+#[test]
+fn beside_other_traffic() {
+    let seeds = swarm::SHARED_AIR.start..swarm::SHARED_AIR.start + 40;
+    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "other traffic"), 40);
+    play(seeds);
+}
+
 /// An open bug: see journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {

@@ -21,7 +21,7 @@ use driftnet_release::{
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, new_model::NewModel, shores::ShoreNames, terminal::busy};
+use super::{Format, carry, new_model::NewModel, shores::ShoreNames, signed_here, terminal::busy};
 use crate::{
     BundleReader, BundleWriter, config,
     data::Data,
@@ -74,7 +74,7 @@ impl NewFleet {
             factory,
             history: self.history,
         };
-        let trust = charter.sign(&root)?;
+        let trust = charter.sign_unique(random_seed(), &root)?;
 
         let disk = RealDisk::new(folder.path().join(FACTORY));
         busy("Copying the model", || Store::provision(&disk, &trust, &model.files))?;
@@ -177,6 +177,13 @@ pub struct FleetArgs {
     pub link: bool,
 }
 
+#[derive(Args)]
+pub struct CatchUp {
+    /// A fresh `driftnet export`, from which an old copy of the fleet's folder learns the amendments that it lacks
+    #[arg(long, value_name = "FILE")]
+    pub records: Vec<PathBuf>,
+}
+
 /// The fleet's folder, which is locked while it is open, so that two commands cannot hand out one number, or sign two
 /// amendments for one place.
 pub struct Fleet {
@@ -198,7 +205,19 @@ impl Fleet {
         let ledgers = read_amendments(&folder, &factory.contents.trust).with_context(|| {
             format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
         })?;
+        let ledgers = signed_here::caught_up(&ledgers).unwrap_or(ledgers);
         Ok(Self { folder, ledgers, frame_key, factory, root_key: OnceLock::new() })
+    }
+
+    /// Adds the records of these exports. Their amendments and declarations are kept by the next [`save`](Self::save).
+    pub fn with_exports(mut self, exports: &[PathBuf]) -> Result<Self> {
+        for export in exports {
+            // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
+            self.ledgers = carry::read_records(export, None)
+                .and_then(|_| carry::read_records(export, Some(self.ledgers)))
+                .with_context(|| format!("cannot use {}", export.display()))?;
+        }
+        Ok(self)
     }
 
     pub fn trust(&self) -> &Trust {
@@ -253,6 +272,7 @@ impl Fleet {
     pub fn save(&self) -> Result<()> {
         let bundle = BundleWriter::new(Vec::new(), self.ledgers.main())?.finish()?;
         files::replace(&self.folder.join(AMENDMENTS), &bundle).map_err(files::in_last_step)?;
+        signed_here::remember(self.trust(), &bundle);
         let count = format!("{}\n", count_signed(self.trust()));
         // The amendment is made all the same.
         if let Err(error) = files::replace(&self.folder.join(AMENDED), count.as_bytes()) {

@@ -10,6 +10,7 @@ mod second;
 mod service;
 mod spare_models;
 mod spares;
+mod split;
 mod status;
 mod summaries;
 mod tracks;
@@ -470,6 +471,7 @@ impl Node {
             });
         }
         self.review_reports();
+        self.report_split();
         self.log_sender.review(&self.cx, &self.interface, &mut self.out, &self.router);
     }
 }
