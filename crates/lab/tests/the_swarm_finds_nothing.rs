@@ -89,6 +89,14 @@ fn with_tracks_shores_and_weather_mixed() {
 }
 
 #[test]
+fn and_those_seeds_have_clones_and_copied_data_folders() {
+    let drawn = swarm::drawn(swarm::MIXED..swarm::MIXED + 60).unwrap();
+    for what in ["clone", "copy-data"] {
+        assert!(drawn.count("events", what) >= 8, "{what}:\n{drawn}");
+    }
+}
+
+#[test]
 fn beside_other_traffic() {
     let seeds = swarm::SHARED_AIR.start..swarm::SHARED_AIR.start + 40;
     assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "other traffic"), 40);
