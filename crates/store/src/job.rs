@@ -7,7 +7,7 @@ use driftnet_release::{
     BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, Version, XorSet,
 };
 
-use crate::{Kept, Mark, Past, SecondChange, SpareDelta, SpareModel, Spared, Volume, VolumeFile};
+use crate::{Kept, Mark, Past, Place, SecondChange, SpareDelta, SpareModel, Spared, Volume, VolumeFile};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -94,6 +94,8 @@ pub enum Job {
     SaveHold(TrackName, Bytes),
     /// Replaces [`Contents::countdowns`](crate::Contents::countdowns). No record waits for it.
     SaveCountdowns(Bytes),
+    /// Replaces the data folder's [`ServiceRecord`](crate::ServiceRecord). No record or revert waits for it.
+    SaveServiceRecord(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -106,6 +108,8 @@ pub enum Job {
     KeepParity(Release),
     /// Brings the second place up to date. Needs no new space, within a reserve.
     SaveSecond(SecondChange),
+    /// Replaces shore's checkpoint in one place.
+    SaveCheckpoint(Place, Bytes),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
     SpareDelta(SpareDelta),
     /// Copies some blocks of a built version to shore's second place, unless they are sound there.
@@ -191,11 +195,16 @@ impl Job {
             // Only shore asks for it, which marks no version.
             Self::SaveCountdowns(_) => Lane::Marks,
             Self::SaveSecond(_) => Lane::Second,
+            Self::SaveCheckpoint(Place::Second, _) => Lane::Second,
+            Self::SaveCheckpoint(Place::Data, _) => Lane::Spares,
             Self::SpareDelta(_) | Self::SpareModel(_) | Self::RestoreModel(_) | Self::SpareAudit(_) => {
                 Lane::Spares
             }
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
-            Self::SaveStarts(..) | Self::SaveMeasurements(..) | Self::SaveHold(..) => Lane::Spares,
+            Self::SaveStarts(..)
+            | Self::SaveMeasurements(..)
+            | Self::SaveHold(..)
+            | Self::SaveServiceRecord(_) => Lane::Spares,
         }
     }
 
@@ -244,6 +253,7 @@ pub enum Done {
     SaveStarts(TrackName, Result<(), JobError>),
     SaveMeasurements(TrackName, Result<(), JobError>),
     SaveHold(TrackName, Result<(), JobError>),
+    SaveServiceRecord(Result<(), JobError>),
     SaveSlowestLoad(TrackName, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
@@ -252,6 +262,7 @@ pub enum Done {
     KeepParity(Release, Result<(), JobError>),
     /// With what the place holds that was never added by this process, nor told of before. `None` if it could not be read.
     SaveSecond(Option<Vec<Kept>>, Result<(), JobError>),
+    SaveCheckpoint(Place, Result<(), JobError>),
     SpareDelta(Release, Spared, Result<(), JobError>),
     /// With the block that comes next, unless the copy is whole.
     SpareModel(Release, Result<Option<u16>, JobError>),
@@ -281,7 +292,7 @@ pub enum JobError {
     /// A save did not reach both copies of the log.
     #[error("{1}")]
     Unsaved(Fate, std::io::Error),
-    /// A full second place has synced all that was added, except for holds, and has removed nothing.
+    /// A full second place has synced all that was added, except for holds and the service record, and has removed nothing.
     #[error("{0}")]
     OnlyAdded(std::io::Error),
     /// The disk or the computer failed, which says nothing against the bytes.

@@ -36,6 +36,9 @@ pub fn run(input: &[u8]) {
         assert!(boat.node.status().held_for_s <= Hold::LONGEST_S.into());
     }
     let _ = Question::verify(&statement, ledger.trust());
+    let _ = Checkpoint::verify(&statement, ledger.trust());
+    let _ = Echo::verify(&statement, ledger.trust());
+    let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -59,8 +62,8 @@ pub fn run(input: &[u8]) {
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3 | 41) => 2,
-        Some(4 | 5 | 24 | 30 | 22 | 42 | 43 | 50) => 3,
-        Some(19 | 25 | 44 | 51) => 101,
+        Some(4 | 5 | 24 | 30 | 22 | 42 | 43 | 50 | 60) => 3,
+        Some(19 | 25 | 44 | 51 | 61 | 72) => 101,
         Some(23) => 100,
         _ => 1,
     };
@@ -104,6 +107,16 @@ pub(crate) fn missing_list() -> Bytes {
     list.sign(&FLEET.rollout_key, &FLEET.trust)
 }
 
+pub(crate) fn checkpoint() -> Bytes {
+    let last_entry = Some(EntryMark { serial: 1, ..EntryMark::default() });
+    Checkpoint { number: 1, last_entry, ..Checkpoint::default() }.sign(&FLEET.rollout_key, &FLEET.trust)
+}
+
+pub(crate) fn echo() -> Bytes {
+    let echo = Echo { challenge: 1, epoch: Epoch::FIRST, number: 0, licence: LICENCE.clone() };
+    echo.sign(&boat_key(BoatId(1)), &FLEET.trust)
+}
+
 pub(crate) fn question() -> Bytes {
     let key = boat_key(BoatId::SHORE);
     let licence = Licence { station: BoatId::SHORE, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
@@ -126,6 +139,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         LogPiece::cut(b"started\n", BoatId(1), 1, &boat_key(BoatId(1)), trust).remove(0),
         LICENCE.clone(),
         trust.bytes().clone(),
+        trust.charter().sign_unique([5; 32], &FLEET.root).unwrap().bytes().clone(),
+        SplitReport::sign(BoatId(1), &boat_key(BoatId(1)), trust),
         roster().sign(&FLEET.root, trust),
         report(),
     ];

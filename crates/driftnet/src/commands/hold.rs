@@ -145,7 +145,8 @@ impl Answers {
             // Shore doubts a boat whose lost order had the very same number.
             let is_doubted = boat.hold_order.is_some_and(|it| is_the_same(&it))
                 && boat.hold.is_some_and(|it| !it.confirmed);
-            *confirmed.entry(&boat.name).or_insert(true) &= obeyed == Some(latest) && !is_doubted;
+            *confirmed.entry(&boat.name).or_insert(true) &=
+                obeyed == Some(latest) && !is_doubted && !tracks.iter().any(|it| it.is_cloned(boat.id));
             replaced.extend(boat.hold_order.is_some_and(|it| it.number > latest).then_some(&boat.name));
         }
         for (name, has_confirmed) in confirmed {

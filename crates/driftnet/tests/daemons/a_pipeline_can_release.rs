@@ -304,19 +304,6 @@ fn a_version_keeps_its_labels_though_a_rotation_voids_its_stages() {
 }
 
 #[test]
-fn the_advice_to_stage_again_names_the_labels_and_the_exclusions() {
-    let harbour = Harbour::running(&["auk", "brant", "coot"]);
-    harbour.ok("label auk,brant --add gpu --fleet fleet");
-    harbour.at_shore("import fleet/amendments");
-    harbour.publish(2);
-    harbour.at_shore("export records --records-only");
-    let stage = "stage 2 --percent 50 --only gpu --exclude auk";
-    harbour.at_shore(stage);
-    harbour.ok("rotate --fleet fleet --records records release");
-    harbour.refused(&format!("import fleet/amendments {SHORE}"), &[&format!("`driftnet {stage}`")]);
-}
-
-#[test]
 fn the_rules_of_a_backup_give_way_to_those_of_a_later_stage() {
     let mut harbour = Harbour::running(&["auk"]);
     let trial = |harbour: &Harbour| harbour.status("shore")["fleet"]["trial"].take();

@@ -390,9 +390,8 @@ fn a_stage_that_names_a_boat_which_the_roster_lacks_bars_the_all_clear() {
     assert!(!status.contains("Each boat") && status.contains("roster lacks"), "{status}");
 }
 
-/// An open bug, 14.3: no record names the boat.
+/// No record names the boat, but the checkpoint counts it.
 #[test]
-#[should_panic(expected = "a false all-clear")]
 fn so_does_a_stage_for_everyone() {
     assert!(!status_without_a_later_boat("stage 2 --percent 100").contains("Each boat"), "a false all-clear");
 }
@@ -402,8 +401,10 @@ fn a_stage_that_a_rotation_voided_counts_though_another_of_its_share_was_signed(
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
     harbour.at_shore("export records --records-only");
-    harbour.at_shore("stage 2 --percent 50 --exclude auk");
+    // Shore does not sign the stages of a paused version again.
+    harbour.at_shore("rollout 2 --stages 50,100 --gate --exclude auk");
     harbour.wait_running("brant", 2);
+    harbour.at_shore("rollout 2 pause");
     harbour.stop("brant", Signal::KILL);
     harbour.ok("rotate --fleet fleet --records records release");
     harbour.at_shore("import fleet/amendments --withdraw");

@@ -2,11 +2,13 @@
 //! one boat's lines at a time against what was signed.
 
 mod alone;
+mod clones;
 mod disk;
 mod fallback;
 mod holds;
 mod integrity;
 mod log;
+mod pauses;
 mod rollback;
 mod second;
 mod staging;
@@ -58,10 +60,15 @@ fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
     let of_shore =
         |(shore, (t, what)): (&str, Breach)| Violation { promise: 4, boat: shore.into(), track, t, what };
     let mut violations = Vec::from_iter(holds::check_holdbacks(history).into_iter().map(of_shore));
+    violations.extend(pauses::check(track, history));
     for (&boat, log) in &boats {
         let breaches = [
             integrity::check(log, &signed),
-            rollback::check(log, &boats),
+            [
+                rollback::check(log, &boats),
+                if track.is_default() { clones::check(log, &boats) } else { Vec::new() },
+            ]
+            .concat(),
             fallback::check(is_shore(history, boat), log),
             [staging::check(boat, log, &signed), holds::check(log)].concat(),
         ];

@@ -147,6 +147,12 @@ impl Director<'_> {
             Action::Snapshot { .. } => return on_disks((Tamper::Snapshot, Happening::Snapshot)),
             Action::Restore { place, .. } => return on_disks(strike(Mishap::Restore, place)),
             Action::Wipe { place, .. } => return on_disks(strike(Mishap::Wipe, place)),
+            Action::CopyData { ref from, .. } => return self.copy_data(now, &chosen, from, fleet),
+            Action::Clone { ref onto, .. } => return self.clone_onto(now, &chosen, onto, fleet),
+            Action::LoseClone { .. } => {
+                chosen.iter().for_each(|&boat| fleet.lose_clones(boat));
+                Happening::LoseClone
+            }
             Action::FillDisk { .. } => return on_disks((Tamper::Fill, Happening::FillDisk)),
             Action::FreeDisk { .. } => return on_disks((Tamper::Free, Happening::FreeDisk)),
             Action::ReadOnly { place, .. } => return on_disks(strike(Mishap::ReadOnly, place)),
@@ -183,6 +189,11 @@ impl Director<'_> {
                     Happening::Rollout { version, stages, soak, hold_back, step_back },
                 );
                 return Ok(());
+            }
+            Action::PauseRollout { version, .. } => {
+                let given = self.give(index, fleet)?;
+                self.record(now, given.via, Happening::PauseRollout { version });
+                return fleet.pause_rollout(given, version);
             }
             Action::ResumeRollout { version, .. } => {
                 let given = self.give(index, fleet)?;
@@ -223,6 +234,8 @@ impl Director<'_> {
             Action::Heal { .. } => Happening::Heal,
             Action::Move { by, over, .. } => Happening::Move { by, over },
             Action::Radio { loss, .. } => Happening::Radio { loss: loss.0 },
+            Action::RadioOff { .. } => Happening::RadioOff,
+            Action::RadioOn { .. } => Happening::RadioOn,
             Action::Hostile { tactic, charge, .. } => {
                 Happening::Hostile { tactic, charge: charge.unwrap_or_default() }
             }
@@ -258,6 +271,8 @@ impl Director<'_> {
             Happening::Heal => medium.heal(stations),
             Happening::Move { by, over } => medium.sail(stations, by, over.0),
             Happening::Radio { loss } => medium.set_loss(stations, loss),
+            Happening::RadioOff => medium.switch(stations, false),
+            Happening::RadioOn => medium.switch(stations, true),
             _ => {}
         });
         for &station in stations {

@@ -3,6 +3,7 @@
 
 mod blame;
 mod company;
+mod copies;
 mod disks;
 mod events;
 mod knowledge;
@@ -11,7 +12,10 @@ mod select;
 mod settled;
 mod tracks;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, bail};
 use driftnet_release::TrackName;
@@ -83,6 +87,8 @@ pub trait Fleet {
     /// Orders shore to walk these stages by itself.
     fn rollout(&mut self, given: Given, version: Version, plan: Plan) -> Result<()>;
 
+    fn pause_rollout(&mut self, given: Given, version: Version) -> Result<()>;
+
     fn resume_rollout(&mut self, given: Given, version: Version) -> Result<()>;
 
     /// How the orders that were accepted above have ended since the last call, and when.
@@ -114,6 +120,14 @@ pub trait Fleet {
     fn revoke(&mut self, _via: Station, _boats: &[Station]) -> Result<()> {
         bail!("only `sim` can revoke boats")
     }
+
+    /// Starts a `hull` that is down on a copy of all of a boat's folders. Nothing that it does goes into the history.
+    fn start_clone(&mut self, _boat: Station, _hull: Station) -> Result<()> {
+        bail!("only `sim` can clone a boat")
+    }
+
+    /// Takes the boat's clones off the air.
+    fn lose_clones(&mut self, _boat: Station) {}
 
     /// Kills, starts, pauses, resumes or captures a station. `from` and `to` always differ.
     fn set_life(&mut self, station: Station, from: Life, to: Life);
@@ -151,6 +165,7 @@ pub struct Director<'a> {
     knowledge: Knowledge,
     other_tracks: Vec<Knowledge>,
     company: Company,
+    clones: copies::Clones,
     /// In step with the scenario's events.
     events: Vec<Progress>,
     refusals: Vec<String>,
@@ -162,6 +177,8 @@ pub struct Director<'a> {
     settled_since: Option<Micros>,
     /// How much the boats with no holder in reach held between them at the last review.
     stranded_hold: f64,
+    /// As of the last review.
+    out_of_reach: BTreeSet<Station>,
 }
 
 pub struct Outcome {
@@ -179,6 +196,7 @@ impl<'a> Director<'a> {
             knowledge: Knowledge::new(scenario, TrackName::DEFAULT),
             other_tracks: scenario.other_tracks().map(|track| Knowledge::new(scenario, track)).collect(),
             company: Company::default(),
+            clones: Default::default(),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
             staging_since: None,
@@ -187,6 +205,7 @@ impl<'a> Director<'a> {
             next_review: 0,
             settled_since: None,
             stranded_hold: 0.0,
+            out_of_reach: BTreeSet::new(),
         };
         scenario.tracks().for_each(|track| director.install(track));
         director
@@ -253,6 +272,7 @@ impl<'a> Director<'a> {
         let limit = self.scenario.warm_up.0 + self.scenario.limit.0;
         if self.fire_due(now.min(limit), fleet) || now >= self.next_review.min(limit) {
             self.review(now, fleet);
+            self.watch_clones(now, fleet);
             self.next_review = now + REVIEW_EVERY;
         }
         let quiet_since =
@@ -283,11 +303,16 @@ impl<'a> Director<'a> {
         self.record(now, SHORE, Happening::End);
         self.history.sort_by(|a, b| a.t.total_cmp(&b.t));
         let last_event = self.events.iter().filter_map(|event| event.fired).max();
+        let name = |boat| self.scenario.chart.name(boat).to_owned();
         let drowned = fleet.with_medium(|medium| medium.drowned()).into_iter();
         let ending = Ending {
             hops: self.hops.unwrap_or(0),
             air: fleet.with_medium(|medium| medium.air_use(self.scenario.total_delta())),
-            drowned: drowned.map(|boat| self.scenario.chart.name(boat).to_owned()).collect(),
+            other_traffic: fleet
+                .with_medium(|medium| medium.other_traffic())
+                .map(|it| it.figures(self.scenario)),
+            drowned: drowned.map(name).collect(),
+            out_of_reach: self.out_of_reach.iter().copied().map(name).collect(),
             settled_after: self
                 .settled_since
                 .map(|since| since.saturating_sub(last_event.unwrap_or(self.scenario.warm_up.0))),
@@ -304,7 +329,7 @@ impl<'a> Director<'a> {
             knowledge.find_orphans(|station, version| fleet.lacks_manifest(station, version));
         }
         let review = fleet.with_medium(|medium| {
-            let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
+            let mut review = Review { settled: true, ..Review::default() };
             self.tracks().for_each(|track| settled::review(track, medium, &disks, &mut review));
             medium.set_counting(review.delta_moving);
             review
@@ -318,6 +343,7 @@ impl<'a> Director<'a> {
         }
         // Boats may hold a whole delta between them though none has all of it. Then it can still reach them.
         let hold = review.stranded.iter().map(|&(boat, version)| fleet.holds(boat, version)).sum();
+        self.out_of_reach = review.out_of_reach;
         let still_gaining = hold > std::mem::replace(&mut self.stranded_hold, hold);
         self.settled_since = (review.settled && !still_gaining && !self.is_staging(now))
             .then(|| self.settled_since.unwrap_or(now));

@@ -55,6 +55,12 @@ pub enum Action {
         #[serde(default)]
         may_be_refused: bool,
     },
+    PauseRollout {
+        version: Version,
+        via: Option<Boats>,
+        #[serde(default)]
+        may_be_refused: bool,
+    },
     ResumeRollout {
         version: Version,
         via: Option<Boats>,
@@ -90,9 +96,11 @@ pub enum Action {
     },
     Cut {
         boats: Boats,
+        radio: Option<usize>,
     },
     Heal {
         boats: Option<Boats>,
+        radio: Option<usize>,
     },
     CutBackhaul {
         boats: Boats,
@@ -111,6 +119,15 @@ pub enum Action {
     Radio {
         loss: Share,
         boats: Option<Boats>,
+        radio: Option<usize>,
+    },
+    RadioOff {
+        boats: Boats,
+        radio: Option<usize>,
+    },
+    RadioOn {
+        boats: Boats,
+        radio: Option<usize>,
     },
     Weather {
         boats: Option<Boats>,
@@ -147,6 +164,17 @@ pub enum Action {
     Wipe {
         boats: Boats,
         place: Option<Site>,
+    },
+    CopyData {
+        boats: Boats,
+        from: String,
+    },
+    Clone {
+        boats: Boats,
+        onto: String,
+    },
+    LoseClone {
+        boats: Boats,
     },
     Rot {
         boats: Boats,
@@ -251,6 +279,7 @@ impl Action {
         match self {
             Self::Publish(Publish { via, may_be_refused, .. })
             | Self::Rollout { via, may_be_refused, .. }
+            | Self::PauseRollout { via, may_be_refused, .. }
             | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
             Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
@@ -263,15 +292,18 @@ impl Action {
         match self {
             Self::Publish(_)
             | Self::Rollout { .. }
+            | Self::PauseRollout { .. }
             | Self::ResumeRollout { .. }
             | Self::Stage { .. }
             | Self::Rollback { .. }
             | Self::Rotate {} => None,
-            Self::Heal { boats }
+            Self::Heal { boats, .. }
             | Self::HealBackhaul { boats }
             | Self::Radio { boats, .. }
             | Self::Weather { boats, .. } => boats.as_ref(),
-            Self::Cut { boats }
+            Self::Cut { boats, .. }
+            | Self::RadioOff { boats, .. }
+            | Self::RadioOn { boats, .. }
             | Self::CutBackhaul { boats }
             | Self::Destroy { boats }
             | Self::Revoke { boats }
@@ -285,6 +317,9 @@ impl Action {
             | Self::Snapshot { boats }
             | Self::Restore { boats, .. }
             | Self::Wipe { boats, .. }
+            | Self::CopyData { boats, .. }
+            | Self::Clone { boats, .. }
+            | Self::LoseClone { boats }
             | Self::Rot { boats, .. }
             | Self::FillDisk { boats }
             | Self::FreeDisk { boats }

@@ -3,11 +3,14 @@
 //!
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
+mod copies;
 mod drawn;
 mod exceptions;
 mod fleet;
 mod history;
 mod holds;
+mod images;
+mod other_traffic;
 mod shores;
 mod story;
 mod tracks;
@@ -51,6 +54,10 @@ pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const MIXED: u64 = 3_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
+/// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
+pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
+/// These seeds also draw other traffic.
+pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -150,6 +157,8 @@ impl Draw {
         let mixes_in = |part, one_in| seed >= MIXED && dice(seed, part, 1).random_ratio(1, one_in);
         let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
             shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
+        } else if IMAGES.contains(&seed) {
+            images::tell(&mut fleet, dice(seed, "swarm's images", 0))
         } else if LONG.contains(&seed) {
             history::tell(&mut fleet, dice(seed, "swarm's history", 0))
         } else {
@@ -158,12 +167,24 @@ impl Draw {
             }
             story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed))
         };
-        let Fleet { model, stations, radio, positions, .. } = fleet;
+        let Fleet { boats, model, stations, radio, mut positions, .. } = fleet;
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
-        if TRACKS.contains(&seed) || mixes_in("swarm's tracks", 3) {
+        if SHARED_AIR.contains(&seed) {
+            scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
+        }
+        if TRACKS.contains(&seed)
+            || IMAGES.contains(&seed) && seed.is_multiple_of(2)
+            || mixes_in("swarm's tracks", 3)
+        {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
+        }
+        if mixes_in("swarm's copied folders", 3) {
+            scenario = copies::add_copied_folders(&scenario, boats, dice(seed, "swarm's copied folders", 0));
+        }
+        if mixes_in("swarm's clone", 4) {
+            scenario = copies::add_clone(&scenario, boats, &mut positions, dice(seed, "swarm's clone", 0));
         }
         if mixes_in("swarm's weather", 2) {
             scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));

@@ -162,6 +162,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveSlowestLoad(_, seconds) => contents.slowest_load_s == *seconds,
         Job::SaveHold(_, it) => contents.hold == driftnet_store::Reading::Found(it.clone()),
         Job::SaveCountdowns(it) => contents.countdowns.as_ref() == Some(it),
+        Job::SaveCheckpoint(_, it) => contents.shores_checkpoint[0].as_ref() == Some(it),
         Job::SaveMeasurements(_, it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
@@ -184,6 +185,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::ListVolumes
         | Job::ReadVolume(_)
         | Job::SaveSummary { .. }
+        | Job::SaveServiceRecord(_)
         | Job::Scrub(_) => true,
     }
 }

@@ -1,14 +1,17 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
 mod backhaul;
+mod checkpoints;
 mod for_shore;
 mod handover;
 mod leftovers;
 mod records;
 mod saving;
 mod second;
+mod service;
 mod spare_models;
 mod spares;
+mod split;
 mod status;
 mod summaries;
 mod tracks;
@@ -22,12 +25,12 @@ use driftnet_store::{Contents, Done, JobError};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::SecondPlace, spares::Spares};
+use self::{records::announce, second::SecondPlace, service::ServiceKeeper, spares::Spares};
 use crate::{
     air::Interface,
     chunks::{ChunkTable, Transfer, Vouching},
     context::{Context, Proven, Prover},
-    instructions::LogSender,
+    instructions::{BoatsHold, LogSender},
     ledger::{Ledger, Ledgers},
     output::{Notice, Output, Outputs},
     reports::Reporter,
@@ -84,7 +87,10 @@ pub struct Node {
     submissions: Submissions,
     leftovers: leftovers::Leftovers,
     router: Router,
+    checkpoints: checkpoints::Checkpoints,
     log_sender: LogSender,
+    hold: BoatsHold,
+    service: Option<ServiceKeeper>,
     /// A random number that tells this start from every other.
     boot: u32,
     saves: Saves,
@@ -132,7 +138,16 @@ impl Node {
             peer_digests: Vec::new(),
             submissions: Submissions::default(),
             router: Router::new(&mut cx),
+            checkpoints: checkpoints::Checkpoints::new(
+                now,
+                settings.id,
+                ledgers.trust(),
+                &contents,
+                settings.seed,
+            ),
             log_sender: LogSender::default(),
+            hold: BoatsHold::default(),
+            service: ServiceKeeper::new(now, &contents),
             boot,
             saves: Saves::default(),
             unremoved: Vec::new(),
@@ -156,6 +171,7 @@ impl Node {
         for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
             node.table.add(&mut node.out, release, chunks.iter());
         }
+        node.resume_service();
         node.recall_holds(contents.holds_in_second);
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
@@ -223,6 +239,7 @@ impl Node {
 
     fn handle_message(&mut self, from: BoatId, proven: Proven, message: &Message) {
         self.tracks.iter_mut().for_each(Track::note_company);
+        self.overhear_for_checkpoints(from, message);
         let Self { cx, interface, out, ledgers, .. } = self;
         match message {
             _ if !cx.prover.heeds(cx.now, proven, message) => {}
@@ -263,6 +280,9 @@ impl Node {
         if now >= self.router.deadline() {
             self.router.poll(&mut self.cx, &mut self.interface);
         }
+        if now >= self.checkpoints.deadline() {
+            self.poll_checkpoints();
+        }
         self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interface));
         if now >= self.review_at {
             self.review();
@@ -300,6 +320,13 @@ impl Node {
             Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
+            Done::SaveCheckpoint(place, result) => {
+                return self.checkpoints.copies.handle_saved(now, place, result.is_ok());
+            }
+            // A write error is not logged, since the log's own writes show a failing disk.
+            Done::SaveServiceRecord(result) => {
+                return self.service.iter_mut().for_each(|keeper| keeper.handle_saved(now, result.is_ok()));
+            }
             Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
@@ -390,6 +417,7 @@ impl Node {
             .min(self.interface.deadline())
             .min(self.gossip.deadline())
             .min(self.router.deadline())
+            .min(self.checkpoints.deadline())
             .min(self.transfer.strategy.deadline())
             .max(self.cx.now)
     }
@@ -428,6 +456,7 @@ impl Node {
         self.review_second();
         self.review_spares();
         self.gossip.try_to_wake(&self.cx, &self.interface, &self.ledgers);
+        self.share_hold();
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;
@@ -439,6 +468,8 @@ impl Node {
             self.review_versions();
             self.forget_the_past();
         }
+        self.review_checkpoints();
+        self.review_service();
         self.poll_strategy();
         self.review_health();
     }
@@ -459,6 +490,7 @@ impl Node {
             });
         }
         self.review_reports();
+        self.report_split();
         self.log_sender.review(&self.cx, &self.interface, &mut self.out, &self.router);
     }
 }

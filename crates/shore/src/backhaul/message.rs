@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_node::wire::{Digest, RecordTag, RouteAdvert};
+use driftnet_node::wire::{Digest, RecordTag, RollCall, RouteAdvert};
 use driftnet_release::{BitSet, Part, ReleaseId};
 use serde::{Deserialize, Serialize};
 
@@ -69,8 +69,14 @@ pub(crate) enum Body {
     Digest(Digest),
     /// A signed summary of one track's rollbacks.
     Summary(Bytes),
+    /// The newest signed checkpoint that the sender holds. It is sent whenever that changes.
+    Checkpoint(Bytes),
+    /// What the sender has of shore's roll call, as on the air.
+    RollCall(RollCall),
     /// How much the sending shore has counted of each hold and holdback.
     Countdowns(Counts),
+    /// Follows a shore's hello to another shore, with the part of its standing that the hello has no room for.
+    LacksMajority(bool),
 }
 
 impl Body {
@@ -135,4 +141,7 @@ pub(crate) struct Standing {
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     pub log_length: u64,
     pub trouble: Option<Trouble>,
+    /// This is so at once, whereas `trouble` says it only when it has lasted long enough for an alert.
+    #[serde(skip)]
+    pub lacks_majority: bool,
 }

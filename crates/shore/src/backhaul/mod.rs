@@ -14,7 +14,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_node::{Node, Notice, wire::Digest};
+use driftnet_node::{
+    Node, Notice,
+    wire::{Digest, RollCall},
+};
 use driftnet_release::{BoatId, Part};
 
 pub use self::message::{Message, Priority};
@@ -73,6 +76,9 @@ struct Peer {
     takes_reports: bool,
     /// The last missing-report list that crossed the connection.
     missing_list: Bytes,
+    /// The last checkpoint and the last roll call that the peer has been sent.
+    checkpoint: Bytes,
+    roll_call: Option<RollCall>,
     /// When the peer was last sent route adverts, and whether there were any.
     advertised: Option<(Time, bool)>,
 }
@@ -145,9 +151,12 @@ impl Backhaul {
         let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::WantFrom(..));
         match body {
             Body::Hello(standing) => {
-                peer.standing = standing.filter(|_| from.is_shore());
                 peer.hellos = peer.hellos.saturating_add(1);
+                let lacks_majority = peer.standing.as_ref().is_some_and(|it| it.lacks_majority);
+                peer.standing =
+                    standing.filter(|_| from.is_shore()).map(|it| Standing { lacks_majority, ..it });
             }
+            Body::LacksMajority(is_so) => peer.standing.iter_mut().for_each(|it| it.lacks_majority = is_so),
             Body::Inventory(tags) => peer.records.handle_inventory(node, &mut self.out, from, tags),
             Body::InStep => peer.records.handle_in_step(node),
             Body::Record { bytes, .. } => {
@@ -156,6 +165,8 @@ impl Backhaul {
             }
             Body::Digest(digest) => peer.digest = Some(digest),
             Body::Summary(signed) => peer.summaries.handle(signed),
+            Body::Checkpoint(signed) => node.hear_checkpoint(from, &signed),
+            Body::RollCall(heard) => node.hear_roll_call(&heard),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
                 node.flood_list(&bytes);
@@ -208,6 +219,9 @@ impl Backhaul {
         if self.is_hello_due(now) || standing != self.hello.0 {
             for (&id, peer) in &self.peers {
                 self.out.send(id, Body::Hello(standing.clone()));
+                if let Some(standing) = standing.as_ref().filter(|_| id.is_shore()) {
+                    self.out.send(id, Body::LacksMajority(standing.lacks_majority));
+                }
                 if let Some(proof) = peer.proof.as_ref().filter(|_| !peer.is_proven(node)) {
                     self.out.send(id, Body::Challenge(proof.challenge));
                 }
@@ -242,6 +256,8 @@ impl Peer {
         self.summaries.review(node, out, id);
         let digest = node.ledgers().digest();
         if self.digest_sent.replace(digest) != Some(digest) {
+            // The peer may have lacked the keys for the last checkpoint, until these records came.
+            self.checkpoint.clear();
             out.send(id, Body::Digest(digest));
         }
         self.takes_reports = id.is_shore() && self.is_proven(node);
@@ -249,6 +265,14 @@ impl Peer {
         {
             self.missing_list = list.clone();
             out.send(id, Body::MissingList(list.clone()));
+        }
+        if let Some(signed) = node.signed_checkpoint().filter(|&it| *it != self.checkpoint) {
+            self.checkpoint = signed.clone();
+            out.send(id, Body::Checkpoint(signed.clone()));
+        }
+        if let Some(call) = node.roll_call().filter(|it| Some(it) != self.roll_call.as_ref()) {
+            self.roll_call = Some(call.clone());
+            out.send(id, Body::RollCall(call));
         }
         if self.advertised.is_none_or(|(at, _)| now - at >= ADVERT_INTERVAL) {
             let adverts = node.adverts();

@@ -5,6 +5,7 @@
 
 mod entry;
 mod local;
+mod marks;
 mod note;
 pub(crate) mod seal;
 pub(crate) mod shared;
@@ -16,7 +17,7 @@ mod volumes;
 use driftnet_node::Ticket;
 use driftnet_release::{Record, Verified};
 
-pub(crate) use self::state::{Counted, Exposures, Runners, StandingHold};
+pub(crate) use self::state::{Counted, Exposures, OwnStage, Runners, StandingHold};
 pub use self::{
     entry::{AuditAction, Author, Basis, Ending, Entry, Heading},
     state::{History, PastRollback, Token},

@@ -1,7 +1,7 @@
 //! How an entry is stored: as one JSON object, which the disk calls a note.
 //!
 //! Kinds and fields go by name, so the format grows without a migration:
-//! - Add a kind anywhere. A shore on the release before cannot read it, so prefer a new field to a kind in everyday use.
+//! - Add a kind anywhere, and give it a [`stand_in`] until the next release, for the shores that are not yet upgraded.
 //! - Give a new field `#[serde(default)]`. A field that is not known is ignored.
 //! - Never rename a kind or a field, or change what it means.
 //! - Raise [`FORMAT`] only for a change that an older program would misread.
@@ -14,7 +14,8 @@ use driftnet_migrate::{v1, v3};
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditAction, Basis, Entry, Sharing, Term};
+use super::{AuditAction, Author, Basis, Entry, Sharing, Term};
+use crate::findings::Alert;
 
 const FORMAT: u32 = 3;
 
@@ -24,12 +25,16 @@ struct Note<'a> {
     #[serde(flatten)]
     entry: &'a Entry,
     basis: &'a Basis,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    later_action: Option<AuditAction>,
 }
 
 #[derive(Deserialize)]
 struct Hidden {
     #[serde(default)]
     basis: Basis,
+    /// Replaces `action`, which is then a stand-in.
+    later_action: Option<AuditAction>,
 }
 
 /// The fields that every format keeps, so that an entry which cannot be read still has its place in the log.
@@ -53,7 +58,9 @@ struct Placing {
 
 impl Entry {
     pub(crate) fn to_note(&self) -> Bytes {
-        let note = Note { format: FORMAT, entry: self, basis: &self.basis };
+        let mut entry = self.clone();
+        let later_action = stand_in(&self.action).map(|it| std::mem::replace(&mut entry.action, it));
+        let note = Note { format: FORMAT, entry: &entry, basis: &self.basis, later_action };
         serde_json::to_vec(&note).expect("an entry is plain data").into()
     }
 
@@ -65,6 +72,16 @@ impl Entry {
     }
 }
 
+/// What a shore on 0.3.0 reads in place of a kind that it lacks. It shows the words, and changes no state.
+fn stand_in(action: &AuditAction) -> Option<AuditAction> {
+    let what = match action {
+        AuditAction::Alerted(Alert::Split) => "alert: some boats follow other amendments",
+        AuditAction::Cleared(Alert::Split) => "alert over: some boats follow other amendments",
+        _ => return None,
+    };
+    Some(AuditAction::Declared { what: what.into(), by: Author::Shore })
+}
+
 fn read(json: &[u8]) -> Entry {
     let Ok(envelope) = serde_json::from_slice::<Envelope>(json) else {
         return Entry::new(0, Version::FACTORY, unreadable(json, "it is in no format that Driftnet has had"));
@@ -73,7 +90,10 @@ fn read(json: &[u8]) -> Entry {
         Err(format!("a later release wrote it, in format {}", envelope.format))
     } else {
         serde_json::from_slice(json)
-            .and_then(|Hidden { basis }| Ok(Entry { basis, ..serde_json::from_slice(json)? }))
+            .and_then(|Hidden { basis, later_action }| {
+                let entry: Entry = serde_json::from_slice(json)?;
+                Ok(Entry { basis, action: later_action.unwrap_or(entry.action), ..entry })
+            })
             .map_err(|error| error.to_string())
     };
     whole.unwrap_or_else(|why| {
@@ -86,4 +106,17 @@ fn read(json: &[u8]) -> Entry {
 fn unreadable(note: &[u8], why: &str) -> AuditAction {
     let note = str::from_utf8(note).map_or_else(|_| hex::encode(note), String::from);
     AuditAction::Unreadable { why: why.into(), note }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shore_on_0_3_0_meets_no_kind_that_it_lacks() {
+        let note = Entry::new(0, Version::FACTORY, AuditAction::Alerted(Alert::Split)).to_note();
+        let fields: serde_json::Value = serde_json::from_slice(&note).unwrap();
+        assert!(fields["action"]["declared"].is_object() && fields["true_action"].is_null());
+        assert_eq!(Entry::from_note(&note).action, AuditAction::Alerted(Alert::Split));
+    }
 }

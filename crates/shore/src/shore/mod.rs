@@ -31,7 +31,7 @@ mod view;
 
 use driftnet_base::Time;
 use driftnet_node::{Node, Notice, Output, Outputs, Settings};
-use driftnet_release::{BoatId, Report, TrackName};
+use driftnet_release::{BoatId, Report, SplitReport, TrackName, Verified};
 use driftnet_store::Contents;
 
 use self::{
@@ -96,6 +96,8 @@ pub struct Shore {
     summary_due_since: Option<Time>,
     /// The last boat that was heard of and that the roster lacked.
     stranger: Option<BoatId>,
+    /// The last word of a station on another branch of the amendments, and when it came.
+    split: Option<(Time, Verified<SplitReport>)>,
 
     /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
     track: TrackName,
@@ -163,6 +165,7 @@ impl Shore {
             judging: Judging::new(now, unix_s),
             look_at: now,
             stranger: None,
+            split: None,
             track: TrackName::DEFAULT,
             other_tracks: OtherTracks::new(),
         };
@@ -180,10 +183,11 @@ impl Shore {
 
     pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
         self.listen();
-        let output = self.out.pop()?;
-        if let Output::Submitted { ticket, .. } = &output {
+        let mut output = self.out.pop()?;
+        if let Output::Submitted { ticket, .. } = &mut output {
             self.desk.callers.remove(ticket);
             self.desk.new_releases.remove(ticket);
+            *ticket = self.desk.answer_as.remove(ticket).unwrap_or(*ticket);
         }
         Some(output)
     }
@@ -191,6 +195,7 @@ impl Shore {
     /// Queues the node's outputs, and acts on each notice in its place among them.
     pub(crate) fn listen(&mut self) {
         self.now = self.node.now();
+        self.compare_with_checkpoint();
         loop {
             while let Some(notice) = self.node.poll_notice() {
                 self.handle_notice(notice);
@@ -215,6 +220,7 @@ impl Shore {
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     self.note_stranger(&bytes);
+                    self.note_split(&bytes);
                     return self.handle_log_piece(&bytes);
                 };
                 self.answers.note(&report);
@@ -270,6 +276,7 @@ impl Shore {
                 || self.on_any_track(Self::send_committed_stage)
                 || self.on_any_track(Self::log_withdrawals)
                 || self.on_any_track(Self::pause_unknown_holdback)
+                || self.on_any_track(Self::repeat_voided_stage)
                 || self.sign_next_order())
         {
             return;

@@ -14,6 +14,7 @@ mod detectors;
 mod handover;
 mod history;
 mod launcher;
+mod limits;
 mod proof;
 mod silence;
 
@@ -37,9 +38,11 @@ pub use self::{handover::Handover, launcher::Launcher};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
+    data::RESTORE_TIMEOUT,
     kept_slots::{self, KeptSlot},
     own_tracks::{kind_of, slot_of, track_of},
     supervisor::Failure,
+    timed,
 };
 
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
@@ -56,6 +59,7 @@ pub struct Upgrader {
     /// The good releases that the launcher has dropped, since it remembers only two of each kind.
     displaced: Vec<Release>,
     boat: BoatId,
+    config: Config,
     /// This, `silence` and `history` are there only under the launcher.
     kept_slots: Option<Sender<Vec<KeptSlot>>>,
     /// Set until the launcher has kept the slot on trial.
@@ -99,6 +103,11 @@ impl Upgrader {
             in_slots.extend(known.filter(is_in_a_slot).cloned());
             track.runs_from_memory = kind_of(track.factory.track()) == Some(Kind::Config);
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
+            if !release.is_factory() {
+                let (second, data, release) = (config.second.clone(), config.data.clone(), release.clone());
+                // If this fails, the node finds the damage and fetches the repair.
+                let _ = timed::within(RESTORE_TIMEOUT, move || kept_slots::mend(&second, &data, &release));
+            }
             start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
         let control = history.as_mut().and_then(TrialHistory::take_control);
@@ -114,6 +123,7 @@ impl Upgrader {
             displaced,
             history,
             boat,
+            config: config.clone(),
             proof,
             detectors: Detectors::new(config, metrics),
             calls: BTreeMap::new(),
@@ -384,11 +394,9 @@ impl Upgrader {
             && !self.puts_off_repeat(now, node, &slot);
         node.ask_shore(call.track, is_ready && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
-            let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
-                .map(|usual| node.radio().stretched(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
             self.note_trial(node, &slot);
-            self.tell(ToLauncher::Try(Trial { slot, contact_s, limit_s }));
+            self.tell(ToLauncher::Try(limits::trial_of(slot, &call.folder, &self.config)));
             self.end(now, node);
         }
     }

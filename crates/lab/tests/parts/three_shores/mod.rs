@@ -34,6 +34,8 @@ pub struct ThreeShores {
     pub has_founder: bool,
     /// This shore sends no digests, like one from before 0.3.0.
     pub outdated: Option<usize>,
+    /// A shore that loses the log just as it writes to it, and so never learns whether the write was taken.
+    pub loses_its_answer: Option<usize>,
     reach: [Reach; 3],
     links: BTreeSet<(usize, usize)>,
     /// For each shore, those that it has not reached since its start.
@@ -68,6 +70,7 @@ impl ThreeShores {
             log: SharedLog::default(),
             has_founder: true,
             outdated: None,
+            loses_its_answer: None,
             reach: [Reach::Off; 3],
             links: BTreeSet::new(),
             unanswered: Default::default(),
@@ -176,6 +179,10 @@ impl ThreeShores {
                 }
             }
             Output::Log(request) => {
+                if request.append.is_some() && self.loses_its_answer.take_if(|it| *it == from).is_some() {
+                    self.log.serve(id(from), request.clone());
+                    self.reach[from] = Reach::OnlyLinks;
+                }
                 let has_log = matches!(self.reach[from], Reach::All | Reach::OnlyLog);
                 let reply = has_log.then(|| self.log.serve(id(from), request));
                 self.tell(from, Input::Log(reply.ok_or("etcd does not answer".into())));

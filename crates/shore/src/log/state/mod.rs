@@ -7,6 +7,7 @@
 mod branches;
 mod exposure;
 mod instructions;
+mod own_stages;
 mod releases;
 mod settings;
 mod steering;
@@ -20,11 +21,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{TrackName, Version};
+use driftnet_release::{BoatId, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::exposure::{Exposures, Runners};
 pub(crate) use self::instructions::{Counted, StandingHold};
+pub(crate) use self::own_stages::{OwnStage, OwnStages};
 use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
@@ -32,7 +34,7 @@ pub use self::{releases::PastRollback, tokens::Token};
 use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
-    findings::WithoutFallback,
+    findings::{Alert, WithoutFallback},
     orders::Rollout,
 };
 
@@ -53,6 +55,8 @@ pub(crate) struct State {
     newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
     pub stage_to_send: Option<Bytes>,
+    #[serde(skip_serializing_if = "OwnStages::is_unused")]
+    pub own_stages: OwnStages,
     pub without_fallback: WithoutFallback,
     /// The last few deliveries, oldest first.
     pub deliveries: Vec<PastDelivery>,
@@ -66,6 +70,9 @@ pub(crate) struct State {
     /// Every restore in the log. Each overrules whatever was written without knowing of it, wherever that stands.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub restores: BTreeSet<EntryId>,
+    /// The boats of which shore has seen two, until the operator says that one has gone.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub clones: BTreeSet<BoatId>,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -119,6 +126,11 @@ impl State {
         }
         if let AuditAction::Amended { number, .. } = entry.action {
             self.amendments = self.amendments.max(number);
+        }
+        match entry.action {
+            AuditAction::Alerted(Alert::Cloned { boat, .. }) => _ = self.clones.insert(boat),
+            AuditAction::Cleared(Alert::Cloned { boat, .. }) => _ = self.clones.remove(&boat),
+            _ => {}
         }
         self.instructions.apply(entry);
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
@@ -175,7 +187,11 @@ impl State {
             self.releases.note_new_plan(entry.version);
         }
         self.steering.apply(entry);
-        self.releases.apply(entry);
+        self.own_stages.apply(entry);
+        // A stage that is only signed again does not show that the fleet has moved on from a recall.
+        if entry.basis.own_stage.as_ref().is_none_or(|stage| !stage.is_repeat) {
+            self.releases.apply(entry);
+        }
         self.exposures.note_rollbacks(&self.releases.rollbacks);
         self.exposures.recalled.extend(matches!(entry.action, Withdrawn { .. }).then_some(entry.version));
         if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {

@@ -26,6 +26,9 @@ const MOST_VERDICTS: usize = 8;
 pub(crate) struct Releases {
     /// The release of the latest entry comes last.
     recent: Vec<(Version, Facts)>,
+    /// The highest version that has left `recent`. A snapshot of an earlier release does not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    newest_forgotten: Option<Version>,
     /// The last verdict on each version, in the same order.
     verdicts: Vec<Entry>,
     /// The numbers of the latest amendments that the operator handed to this shore.
@@ -134,7 +137,9 @@ impl Releases {
 
     /// Whether newer releases may have pushed out what was known of this one.
     pub fn have_crowded_out(&self, version: Version) -> bool {
-        self.recent.len() >= MOST_RELEASES && self.recent.iter().all(|(it, _)| *it > version)
+        let is_before_all =
+            self.recent.len() >= MOST_RELEASES && self.recent.iter().all(|(it, _)| *it > version);
+        is_before_all || self.of(version).is_none() && Some(version) <= self.newest_forgotten
     }
 
     pub fn of(&self, version: Version) -> Option<&Facts> {
@@ -219,6 +224,8 @@ impl Releases {
         let is_first = self.of(entry.version).is_none_or(|facts| !facts.is_rolled_back);
         if is_first {
             self.note_rollback(entry);
+        } else if entry.basis.is_first_hand && by != Author::Elsewhere {
+            self.name_the_author(entry);
         }
         let facts = self.touch(entry.version);
         facts.is_rolled_back = true;
@@ -226,6 +233,25 @@ impl Releases {
         if is_first || by == Author::Operator {
             facts.recall = Recall::by(by);
         }
+    }
+
+    /// A rollback from a shore that is cut off gets ahead of its entry, and the others enter it under no name.
+    fn name_the_author(&mut self, original: &Entry) {
+        let verdict = self.last_verdict(original.version).cloned();
+        let newest = self.rollbacks.last().map(|it| it.entry.version);
+        let is_nameless = |it: &&mut PastRollback| {
+            it.entry.version == original.version
+                && matches!(
+                    it.entry.action,
+                    AuditAction::RolledBack { by: Author::Elsewhere | Author::Unknown }
+                )
+        };
+        let Some(rollback) = self.rollbacks.iter_mut().find(is_nameless) else { return };
+        let heard = std::mem::replace(&mut rollback.entry, shown(original));
+        if newest != Some(original.version) || original.scores.is_empty() {
+            rollback.entry.scores = heard.scores;
+        }
+        rollback.verdict = verdict.or(rollback.verdict.take());
     }
 
     fn note_rollback(&mut self, entry: &Entry) {
@@ -261,7 +287,7 @@ impl Releases {
         let staged: BTreeSet<_> = staged.rev().take(MOST_RELEASES / 2).map(|(at, _)| at).collect();
         let worth = |&at: &usize| (self.recent[at].1.recall.is_some(), staged.contains(&at));
         if let Some(least) = (0..self.recent.len()).min_by_key(worth) {
-            self.recent.remove(least);
+            self.newest_forgotten = self.newest_forgotten.max(Some(self.recent.remove(least).0));
         }
     }
 

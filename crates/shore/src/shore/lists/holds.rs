@@ -6,11 +6,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_node::Ticket;
-use driftnet_release::{BoatId, Hold, Report, TrackName};
+use driftnet_release::{BoatId, Hold, TrackName};
 
 use crate::{
     log::{AuditAction, Counted, Entry, StandingHold},
     orders::{Addressees, Refusal},
+    reports::ReportTable,
     shore::Shore,
     view::{HoldOrder, HoldView},
 };
@@ -79,7 +80,8 @@ impl Shore {
 
     fn show(&self, boat: BoatId, standing: &StandingHold) -> Option<HoldView> {
         let (report, left_s) = (self.reports.report(boat), self.left_s(standing));
-        if self.is_outnumbered(self.track, boat, standing) || !has_confirmed(report, standing) {
+        let is_due_again = self.is_in_charge() && self.is_outnumbered(self.track, boat, standing);
+        if is_due_again || !has_confirmed(&self.reports, boat, standing) {
             // A restored shore may lack the order that a boat obeys, in place of one from its backup.
             let obeyed = report.and_then(|it| it.health.shore_hold).filter(|&it| self.is_credible(it));
             let is_replaced = obeyed > Some(standing.number) && self.is_from_a_backup(standing);
@@ -97,6 +99,8 @@ impl Shore {
     }
 }
 
-pub(super) fn has_confirmed(report: Option<&Report>, standing: &StandingHold) -> bool {
-    report.is_some_and(|report| report.health.shore_hold == Some(standing.number))
+/// A boat with a clone confirms nothing, since the other may lack the hold.
+pub(super) fn has_confirmed(reports: &ReportTable, boat: BoatId, standing: &StandingHold) -> bool {
+    !reports.is_cloned(boat)
+        && reports.report(boat).is_some_and(|it| it.health.shore_hold == Some(standing.number))
 }

@@ -65,7 +65,7 @@ impl Shore {
         for (track, roster, reports) in self.every_track() {
             let lacking = self.latest_holds(track).into_iter().filter(|(boat, standing)| {
                 roster.get(*boat).is_some()
-                    && !has_confirmed(reports.report(*boat), standing)
+                    && !has_confirmed(reports, *boat, standing)
                     && self.is_under_these_keys(standing)
             });
             owed.extend(lacking.map(|(boat, standing)| (boat, standing.number)));

@@ -40,7 +40,7 @@ impl Shore {
     }
 
     /// The highest number that any boat is known to have been given.
-    pub fn last_hold_number(&self) -> u32 {
+    pub(crate) fn last_hold_number(&self) -> u32 {
         self.state.instructions.last_number().max(self.hold_numbers.lost)
     }
 

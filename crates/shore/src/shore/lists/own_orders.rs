@@ -13,12 +13,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftnet_release::{BitSet, BoatId, Hold, Report, TrackName};
+use driftnet_release::{BitSet, BoatId, Hold, TrackName};
 
 use super::holds::has_confirmed;
 use crate::{
     log::{AuditAction, Proposal, StandingHold},
     orders::Addressees,
+    reports::ReportTable,
     shore::Shore,
 };
 
@@ -54,14 +55,15 @@ impl Shore {
     fn next_due(&self) -> Option<Due> {
         self.state.instructions.latest_hold()?;
         let mut due = BTreeMap::<_, (StandingHold, BTreeMap<_, BitSet>)>::new();
-        let (mut left_out, is_proven) = (BTreeSet::new(), self.check_proof().is_ok());
+        let mut left_out = BTreeSet::new();
+        let is_proven = self.check_proof().is_ok() && self.awaited_witnesses().is_none();
         for (track, roster, reports) in self.every_track() {
             for (boat, standing) in self.latest_holds(track) {
                 if roster.get(boat).is_none() {
                     continue;
                 }
                 if self.is_outnumbered(track, boat, &standing)
-                    || self.is_due(&standing, reports.report(boat), is_proven)
+                    || self.is_due(reports, boat, &standing, is_proven)
                 {
                     let (_, by_track) = due.entry(standing.number).or_insert((standing, BTreeMap::new()));
                     by_track.entry(track).or_default().insert(boat.0);
@@ -82,8 +84,8 @@ impl Shore {
         }
     }
 
-    fn is_due(&self, standing: &StandingHold, report: Option<&Report>, is_proven: bool) -> bool {
-        let needs_new_keys = !self.is_under_these_keys(standing) && !has_confirmed(report, standing);
+    fn is_due(&self, reports: &ReportTable, boat: BoatId, standing: &StandingHold, is_proven: bool) -> bool {
+        let needs_new_keys = !self.is_under_these_keys(standing) && !has_confirmed(reports, boat, standing);
         let is_needed = needs_new_keys
             || match standing.counted {
                 Some(_) => standing.hold.length_s > 0 && self.left_s(standing) == 0,
@@ -92,7 +94,7 @@ impl Shore {
             };
         let is_the_latest = is_proven && !self.is_from_a_backup(standing);
         is_needed
-            && match report.map(|it| it.health.shore_hold <= Some(standing.number)) {
+            && match reports.report(boat).map(|it| it.health.shore_hold <= Some(standing.number)) {
                 Some(true) => true,
                 // The higher number may be that of a thief, whom the rotation has shut out.
                 Some(false) => is_the_latest && needs_new_keys,
