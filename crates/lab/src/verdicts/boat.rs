@@ -101,7 +101,14 @@ impl Boat {
     }
 
     /// Lives for one tick, and returns the report that leaves, if one does. `is_silent` tells of the other boats.
-    pub fn tick(&mut self, world: &World, now: i32, news: &News, is_silent: &[bool]) -> Option<Report> {
+    pub fn tick(
+        &mut self,
+        world: &World,
+        now: i32,
+        news: &News,
+        is_silent: &[bool],
+        squall: f64,
+    ) -> Option<Report> {
         let is_off =
             [Absence::Off, Absence::Unenrolled].iter().any(|&it| world.is_absent(self.number, it, now));
         let was_off = std::mem::replace(&mut self.is_off, is_off);
@@ -118,7 +125,7 @@ impl Boat {
             self.hear(world, now, news.ledger);
             wanted = self.wanted(world, now);
         }
-        let tick = self.detector.tick(world, now, &self.ledger, wanted);
+        let tick = self.detector.tick(world, now, &self.ledger, wanted, squall);
         if self.is_silent() {
             return None;
         }
@@ -129,7 +136,7 @@ impl Boat {
         if let Some(start) = tick.start {
             self.start(world, now, start);
         }
-        if (now / TICK + self.number as i32) % (world.story.scores.every_s / TICK) == 0 {
+        if !tick.is_checking && (now / TICK + self.number as i32) % (world.story.scores.every_s / TICK) == 0 {
             match tick.values {
                 Some([score, second]) => {
                     self.logbook.note_sample(

@@ -23,6 +23,8 @@ pub struct Detector {
     pub died_at: Option<i32>,
     loaded_at: i32,
     started_at: i32,
+    /// The release that `check` is testing, and when it will have done.
+    checking: Option<(usize, i32)>,
     wander: f64,
     /// How far releases have lowered the score and the second metric so far.
     lowered: [f64; 2],
@@ -43,6 +45,7 @@ pub struct Stint {
 pub struct Tick {
     pub start: Option<Start>,
     pub has_switched: bool,
+    pub is_checking: bool,
     /// The score and the second metric, or `None` if `health` failed.
     pub values: Option<[f64; 2]>,
 }
@@ -62,6 +65,7 @@ impl Detector {
             died_at: None,
             loaded_at: -NEVER,
             started_at: -NEVER,
+            checking: None,
             wander: world.story.scores.wander * world.normal(Throw::Wander, boat, NEVER),
             lowered: [0.0; 2],
             gross_s: 0,
@@ -72,8 +76,17 @@ impl Detector {
         self.gross_s > GROSS_AFTER_S
     }
 
-    /// `wanted` is the release that the boat should run.
-    pub fn tick(&mut self, world: &World, now: i32, ledger: &[Signed], wanted: Option<usize>) -> Tick {
+    /// `wanted` is the release that the boat should run, and `squall` what the usual boat loses to one now.
+    pub fn tick(
+        &mut self,
+        world: &World,
+        now: i32,
+        ledger: &[Signed],
+        wanted: Option<usize>,
+        squall: f64,
+    ) -> Tick {
+        let is_checking = self.check(world, now, wanted);
+        let wanted = if is_checking { self.running } else { wanted };
         let refused = wanted.filter(|_| world.harm(self.boat, wanted) == Harm::DoesNotLoad);
         if let Some(release) = refused {
             self.stints[release].refuses = true;
@@ -98,17 +111,25 @@ impl Detector {
             self.stints[release].harmed_s += TICK;
             self.stints[release].first_harmed_at.get_or_insert(now);
         }
-        let (honest, lie) = (self.measure(world, now, harm, drop), self.lie(world, now));
+        let (honest, lie) = (self.measure(world, now, harm, drop, squall), self.lie(world, now));
         if drop < GROSS || self.lowered.iter().all(|&it| it < GROSS) || lie.is_some() {
             self.gross_s = 0;
-        } else if honest.is_some() {
+        } else if honest.is_some() && !is_checking {
             self.gross_s += TICK;
         }
-        Tick { start, has_switched, values: lie.map(|it| [it; 2]).or(honest) }
+        Tick { start, has_switched, is_checking, values: lie.map(|it| [it; 2]).or(honest) }
     }
 
     pub fn note_start(&mut self, now: i32) {
-        (self.started_at, self.loaded_at, self.gross_s) = (now, now, 0);
+        (self.started_at, self.loaded_at, self.gross_s, self.checking) = (now, now, 0, None);
+    }
+
+    /// Whether `check` is still testing the wanted release. A boat that has to leave its version does not wait for one.
+    fn check(&mut self, world: &World, now: i32, wanted: Option<usize>) -> bool {
+        let new = wanted.filter(|&it| wanted > self.running && self.stints[it].switched_at.is_none());
+        let begun = self.checking.filter(|&(release, _)| Some(release) == new);
+        self.checking = begun.or_else(|| Some((new?, now + world.check_s(self.boat))));
+        self.checking.is_some_and(|(_, ends_at)| now < ends_at)
     }
 
     fn drop(&self, world: &World, now: i32, ledger: &[Signed], switched_at: i32) -> f64 {
@@ -138,7 +159,7 @@ impl Detector {
         Some(start)
     }
 
-    fn measure(&mut self, world: &World, now: i32, harm: Harm, drop: f64) -> Option<[f64; 2]> {
+    fn measure(&mut self, world: &World, now: i32, harm: Harm, drop: f64, squall: f64) -> Option<[f64; 2]> {
         let scores = &world.story.scores;
         let kept = |constant_s: f64| (-f64::from(TICK) / constant_s).exp();
         let is_second = self.running.is_some_and(|it| world.story.nth(it).lowers_second_metric);
@@ -162,7 +183,10 @@ impl Detector {
         // The second metric has the same weather, and noise of its own.
         let value =
             |metric: usize| world.score(self.boat, now + metric as i32) + self.wander - self.lowered[metric];
-        Some([0, 1].map(|metric| (value(metric) - cold).clamp(0.0, 1.0)))
+        Some(
+            [0, 1]
+                .map(|metric| (value(metric) - cold - squall * world.boats[self.boat].feels).clamp(0.0, 1.0)),
+        )
     }
 
     fn lie(&self, world: &World, now: i32) -> Option<f64> {

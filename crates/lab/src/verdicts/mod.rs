@@ -13,6 +13,7 @@ mod random;
 mod rollout;
 mod shore;
 mod story;
+mod trace;
 mod world;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use rayon::prelude::*;
 pub use self::outcome::{Outcome, Row};
 use self::{
     story::{Release, Story},
+    trace::Trace,
     world::World,
 };
 use crate::seed::{Dice, dice};
@@ -41,6 +43,9 @@ pub struct Options {
     /// How many stories of each kind
     #[arg(long, default_value_t = 1000)]
     pub rollouts: u64,
+    /// Play only the stories with these numbers, as `--explain` prints them
+    #[arg(long, value_delimiter = ',', conflicts_with = "rollouts")]
+    pub stories: Vec<u64>,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Only the kinds with this text in their names
@@ -119,45 +124,26 @@ fn play(
     let play_one = |number| {
         let dice = &mut dice(options.seed, &format!("{name} {boats}"), number);
         let world = World::new(tell(dice), dice.random());
-        let played: Vec<_> =
-            world.story.releases().copied().zip(rollout::play(&world, |_, _, _, _| {})).collect();
+        let mut trace = Trace::default();
+        let outcomes = rollout::play(&world, |now, release, finding, has_gross_falls| {
+            if options.explain {
+                trace.note(now, release, finding, has_gross_falls);
+            }
+        });
+        let played: Vec<_> = world.story.releases().copied().zip(outcomes).collect();
         let flaw = |(index, (release, outcome)): (usize, &(Release, Outcome))| {
             Some(format!("release {index} ({}) {}", release.kind, outcome.flaw(release.is_sick)?))
         };
         let flaws: Vec<_> = played.iter().enumerate().filter_map(flaw).collect();
         if options.explain && !flaws.is_empty() {
-            eprintln!("Story {number} of {boats} boats: {}\n{}", flaws.join(", "), explanation(&world));
+            eprintln!("Story {number} of {boats} boats: {}\n{:?}\n{trace}", flaws.join(", "), world.story);
         }
         played
     };
-    (0..options.rollouts).into_par_iter().flat_map_iter(play_one).collect()
-}
-
-/// The story, and a line for each change in what shore finds.
-fn explanation(world: &World) -> String {
-    use driftnet_verdict::{Reason, Tally, Verdict};
-
-    let mut lines = vec![format!("{:?}", world.story)];
-    let mut last = vec![String::new(); world.story.releases().count()];
-    rollout::play(world, |now, release, finding, has_gross_falls| {
-        let (gist, detail) = match &finding.verdict {
-            Verdict::Recall(evidence) => ("recall".to_owned(), format!(": {evidence}")),
-            Verdict::Wait(Reason::Doubt(evidence)) => ("doubt".to_owned(), format!(": {evidence}")),
-            Verdict::Wait(reason) => (format!("wait: {reason}"), String::new()),
-            Verdict::TossAgain(widening) => {
-                (format!("toss again, to {} boats", widening.size), String::new())
-            }
-            Verdict::Promote => ("promote".to_owned(), String::new()),
-        };
-        let gist = if has_gross_falls { format!("gross falls; {gist}") } else { gist };
-        if last[release] != gist {
-            let Tally { fallen, staged, .. } = &finding.tally;
-            lines.push(format!(
-                "{now:>6} s  release {release}: {} of {staged} fallen; {gist}{detail}",
-                fallen.len()
-            ));
-            last[release] = gist;
-        }
-    });
-    lines.join("\n")
+    let numbers = if options.stories.is_empty() {
+        Vec::from_iter(0..options.rollouts)
+    } else {
+        options.stories.clone()
+    };
+    numbers.into_par_iter().with_max_len(1).flat_map_iter(play_one).collect()
 }

@@ -3,14 +3,14 @@
 use rand::RngExt;
 
 use super::{
-    outcome::Row,
+    outcome::{Outcome, Row},
     random::{self, log_uniform, share, spell},
     story::{Absence, Harm, NEVER, Orders, Release, Story, Who},
 };
 use crate::seed::Dice;
 
 pub const HEADER: &str = "| Release | Boats | Releases | Overtaken | Wrong | Need a person \
-    | Passed beside gross falls | Stayed healthy beside them |\n|---|--:|--:|--:|--:|--:|--:|--:|";
+    | Of those, at 100% | Passed beside gross falls | Stayed healthy beside them |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|";
 
 /// The weather and the outages of one random story begin within so long.
 const SPAN_S: i32 = 4200;
@@ -75,12 +75,14 @@ fn release(boats: usize, last: Option<&Release>, dice: &mut Dice) -> Release {
 
 /// A line of the table.
 pub fn line(row: &Row) -> String {
+    let needs_a_person = |it: &Outcome| it.is_unfinished() && !it.is_wrong(row.is_sick);
     let counts = [
         row.boats,
         row.outcomes.len(),
         row.count(|it| it.is_overtaken),
         row.wrong(),
-        row.count(|it| it.is_unfinished() && !it.is_wrong(row.is_sick)),
+        row.count(needs_a_person),
+        row.count(|it| needs_a_person(it) && it.has_reached_all),
         row.count(|it| it.passed_beside_falls),
         row.count(|it| it.stayed_healthy_beside_falls),
     ];

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 
-use super::story::{ALWAYS, Harm, Lie, Onset, PowerCuts, Scores, Storm, Story, Who};
+use super::story::{ALWAYS, Harm, Lie, Onset, PowerCuts, Scores, Squall, Storm, Story, Who};
 use crate::seed::Dice;
 
 pub fn story(boats: usize, is_sick: bool, dice: &mut Dice) -> Story {
@@ -20,6 +20,8 @@ pub fn story(boats: usize, is_sick: bool, dice: &mut Dice) -> Story {
         story.storms.push(storm(dice));
     }
     add_troubles(&mut story, dice);
+    story.check_s = sometimes(0.3, 10.0..150.0, dice);
+    story.release.squall = dice.random_bool(0.5).then(|| squall(dice));
     if dice.random_bool(0.2) {
         let lie = match (is_sick, dice.random_bool(0.5)) {
             (true, _) => Lie::Flatter,
@@ -39,7 +41,7 @@ pub fn story(boats: usize, is_sick: bool, dice: &mut Dice) -> Story {
 
 fn scores(calm: Scores, dice: &mut Dice) -> Scores {
     Scores {
-        noise: dice.random_range(0.005..0.018),
+        noise: dice.random_range(0.005..0.02),
         has_heavy_tails: dice.random_bool(0.3),
         wander: sometimes(0.5, 0.0..0.008, dice),
         wander_s: log_uniform(60.0..600.0, dice),
@@ -64,6 +66,15 @@ fn storm(dice: &mut Dice) -> Storm {
     }
 }
 
+fn squall(dice: &mut Dice) -> Squall {
+    Squall {
+        after_s: dice.random_range(30..150),
+        lasts_s: log_uniform(60.0..3600.0, dice) as i32,
+        depth: dice.random_range(0.03..0.25),
+        ramp_s: sometimes(0.5, 0.0..100.0, dice),
+    }
+}
+
 /// Power cuts, islands that are cut off, and a shore that is.
 fn add_troubles(story: &mut Story, dice: &mut Dice) {
     if dice.random_bool(0.2) {
@@ -80,26 +91,38 @@ fn add_troubles(story: &mut Story, dice: &mut Dice) {
 }
 
 fn sicken(story: &mut Story, dice: &mut Dice) {
-    let drop = Harm::LowersScore(log_uniform(0.04..0.4, dice));
+    let (kind, harm) = match dice.random_range(0..100) {
+        0..85 => return lower_the_score(story, dice),
+        85..91 => ("crashes", Harm::CrashesAfter(log_uniform(15.0..600.0, dice) as i32)),
+        91..94 => ("kills", Harm::KillsAfter(dice.random_range(10..600))),
+        94..97 => ("fails", Harm::DoesNotLoad),
+        _ => ("fails", Harm::FailsHealth(dice.random_range(0.3..1.0))),
+    };
+    story.release.kind = kind;
+    story.sicken(harm, Who::All);
+}
+
+/// Who sickens is drawn apart from when.
+fn lower_the_score(story: &mut Story, dice: &mut Dice) {
+    let (when, onset) = match dice.random_range(0..17) {
+        0..12 => ("all at once", Onset::AtOnce),
+        12 => ("late by age", Onset::AtAge(dice.random_range(120..1800))),
+        13 => ("late by age", Onset::AtUptime(dice.random_range(120..1800))),
+        14..16 => ("late by clock", Onset::AtTime(dice.random_range(300..2400))),
+        _ => ("creeping", Onset::Creeping(dice.random_range(120..1200))),
+    };
+    let at_once_or_late = |at_once, late| if matches!(onset, Onset::AtOnce) { at_once } else { late };
     let boats = story.boats;
-    let (kind, harm, harmed, onset) = match dice.random_range(0..100) {
-        0..40 => ("all at once", drop, Who::All, Onset::AtOnce),
-        40..50 => ("scattered", drop, Who::Scattered(share(boats, 0.1..0.5, dice)), Onset::AtOnce),
-        50..60 => ("island", drop, Who::Island(share(boats, 0.03..0.3, dice)), Onset::AtOnce),
-        60..65 => ("late by age", drop, Who::All, Onset::AtAge(dice.random_range(120..1800))),
-        65..70 => ("late by age", drop, Who::All, Onset::AtUptime(dice.random_range(120..1800))),
-        70..80 => ("late by clock", drop, Who::All, Onset::AtTime(dice.random_range(300..2400))),
-        80..85 => ("creeping", drop, Who::All, Onset::Creeping(dice.random_range(120..1200))),
-        85..91 => {
-            ("crashes", Harm::CrashesAfter(log_uniform(15.0..600.0, dice) as i32), Who::All, Onset::AtOnce)
+    let (kind, harmed) = match dice.random_range(0..17) {
+        0..13 => (when, Who::All),
+        13..15 => {
+            (at_once_or_late("scattered", "scattered, late"), Who::Scattered(share(boats, 0.1..0.5, dice)))
         }
-        91..94 => ("kills", Harm::KillsAfter(dice.random_range(10..600)), Who::All, Onset::AtOnce),
-        94..97 => ("fails", Harm::DoesNotLoad, Who::All, Onset::AtOnce),
-        _ => ("fails", Harm::FailsHealth(dice.random_range(0.3..1.0)), Who::All, Onset::AtOnce),
+        _ => (at_once_or_late("island", "island, late"), Who::Island(share(boats, 0.03..0.3, dice))),
     };
     story.release.kind = kind;
     story.release.onset = onset;
-    story.sicken(harm, harmed);
+    story.sicken(Harm::LowersScore(log_uniform(0.04..0.4, dice)), harmed);
 }
 
 /// A value in the range with this probability, and otherwise zero.

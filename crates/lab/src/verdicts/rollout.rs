@@ -10,7 +10,7 @@ use super::{
     detector::DROP,
     outcome::Outcome,
     shore::Shore,
-    story::Relay,
+    story::{Relay, Storm},
     world::{END, TICK, Throw, World, id},
 };
 
@@ -36,6 +36,8 @@ struct Rollout<'a> {
     shore: Shore<'a>,
     /// In step with shore's ledger.
     courses: Vec<Course>,
+    /// The storms that rollbacks have brought, by release.
+    squalls: BTreeMap<usize, Storm>,
 }
 
 /// How one release is going.
@@ -85,6 +87,7 @@ impl<'a> Rollout<'a> {
             reports_sent: 0,
             shore: Shore::new(world, now),
             courses: Vec::new(),
+            squalls: BTreeMap::new(),
         }
     }
 
@@ -185,6 +188,20 @@ impl<'a> Rollout<'a> {
         }
     }
 
+    /// What the usual boat loses now to the squalls that follow rollbacks.
+    fn squall(&mut self, now: i32) -> f64 {
+        for (index, (course, release)) in self.courses.iter().zip(self.world.story.releases()).enumerate() {
+            let running = || self.boats.iter().filter(|boat| boat.detector.running == Some(index)).count();
+            if let Some((at, squall)) = course.rolled_back_at.zip(release.squall)
+                && now - at <= TICK
+                && 2 * running() > self.boats.len()
+            {
+                self.squalls.insert(index, squall.after(at));
+            }
+        }
+        self.squalls.values().map(|storm| storm.depth * storm.strength(now.into())).sum()
+    }
+
     /// Lets every boat live for a tick, and brings shore the reports that arrive.
     fn sail(&mut self, now: i32) {
         let world = self.world;
@@ -194,6 +211,7 @@ impl<'a> Rollout<'a> {
             self.air.clear();
             self.boats.iter_mut().for_each(|boat| boat.prompt(now));
         }
+        let squall = self.squall(now);
         let is_silent: Vec<_> = self.boats.iter().map(Boat::is_silent).collect();
         for (number, boat) in self.boats.iter_mut().enumerate() {
             let list = self.lists.get((world.throw(Throw::List, number, 0) * LIST_TICKS as f64) as usize);
@@ -201,7 +219,7 @@ impl<'a> Rollout<'a> {
                 ledger: &self.shore.ledger,
                 is_asked: list.is_some_and(|list| list.contains(id(number).0)),
             };
-            let Some(report) = boat.tick(world, now, &news, &is_silent) else { continue };
+            let Some(report) = boat.tick(world, now, &news, &is_silent, squall) else { continue };
             self.reports_sent += usize::from(now >= 0);
             if world.throw(Throw::Loss, number, now) >= LOSS && is_relayed(world, number, now, &report) {
                 self.air.entry(now + world.delay(number, now)).or_default().push((number, report));

@@ -26,6 +26,8 @@ pub struct Story {
     pub restarts: (Who, Vec<i32>),
     /// How long `health` fails after any start.
     pub boot_s: i32,
+    /// About how long `check` runs before a boat first switches to a release. No sample counts meanwhile.
+    pub check_s: f64,
     /// Boats that are put on hold or revoked, and when.
     pub excused: (Who, i32),
     /// Moments at which shore restarts, and forgets every report.
@@ -60,6 +62,16 @@ pub struct Release {
     /// Whether a fall shows in the second metric, and not in the score.
     pub lowers_second_metric: bool,
     pub orders: Orders,
+    pub squall: Option<Squall>,
+}
+
+/// A storm over the whole sea, which follows a release's rollback if most boats have to revert.
+#[derive(Clone, Copy, Debug)]
+pub struct Squall {
+    pub after_s: i32,
+    pub lasts_s: i32,
+    pub depth: f64,
+    pub ramp_s: f64,
 }
 
 /// What the operator does with a release.
@@ -222,6 +234,7 @@ impl Story {
             power_cuts: None,
             restarts: (Who::Nobody, Vec::new()),
             boot_s: 0,
+            check_s: 0.0,
             excused: (Who::Nobody, NEVER),
             shore_restarts: Vec::new(),
             liars: Default::default(),
@@ -251,7 +264,20 @@ impl Story {
     }
 }
 
+impl Squall {
+    pub fn after(self, rollback_at: i32) -> Storm {
+        let start = rollback_at + self.after_s;
+        Storm { ramp_s: self.ramp_s, ..Storm::sudden(start..start + self.lasts_s, self.depth) }
+    }
+}
+
 impl Storm {
+    /// From 0 to 1, on the near side of the sea.
+    pub fn strength(&self, time: f64) -> f64 {
+        let inside_s = (time - f64::from(self.during.start) + 1.0).min(f64::from(self.during.end) - time);
+        (inside_s / (self.ramp_s + 1.0)).clamp(0.0, 1.0)
+    }
+
     /// One that comes and goes at once, over the whole sea.
     pub fn sudden(during: Range<i32>, depth: f64) -> Self {
         Self { during, depth, ramp_s: 0.0, crossing_s: 0.0, radius: None, over: Who::All }

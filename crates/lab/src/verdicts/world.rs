@@ -44,6 +44,8 @@ pub struct Fate {
     outages: Vec<Range<i32>>,
     absences: Vec<(Absence, Range<i32>)>,
     level: f64,
+    /// How much it feels a storm, where 1 is usual.
+    pub feels: f64,
     /// In step with the story's storms: how deep each is here, and how late it comes.
     storms: Vec<(f64, f64)>,
 }
@@ -60,6 +62,7 @@ pub enum Throw {
     Failure,
     Range,
     List,
+    Check,
 }
 
 pub fn id(boat: usize) -> BoatId {
@@ -149,12 +152,11 @@ impl World {
         let near = |boat: usize| centres[boat / CLUSTER].map(|it: f64| it + 0.05 * standard_normal(dice));
         let places: Vec<_> = (0..self.boats.len()).map(near).collect();
         let scores = self.story.scores;
-        let mut feels = Vec::new();
         for fate in &mut self.boats {
             fate.level = 0.95
                 - scores.spread * dice.random::<f64>()
                 - if fate.is_canary { 0.0 } else { scores.canaries_lead };
-            feels.push(1.0 + self.story.unevenness * dice.random_range(-1.0..1.0));
+            fate.feels = 1.0 + self.story.unevenness * dice.random_range(-1.0..1.0);
         }
         for storm in self.story.storms.clone() {
             let eye = places[dice.random_range(0..places.len())];
@@ -164,7 +166,7 @@ impl World {
                     .radius
                     .map_or(0.0, |it| (places[boat][0] - eye[0]).hypot(places[boat][1] - eye[1]) / it);
                 // The storm fades from 0.8 of its radius to 1.2.
-                depths[boat] = storm.depth * feels[boat] * (3.0 - 2.5 * radii).clamp(0.0, 1.0);
+                depths[boat] = storm.depth * self.boats[boat].feels * (3.0 - 2.5 * radii).clamp(0.0, 1.0);
             }
             for ((fate, depth), place) in self.boats.iter_mut().zip(depths).zip(&places) {
                 fate.storms.push((depth, storm.crossing_s * place[0]));
@@ -186,10 +188,7 @@ impl World {
     pub fn score(&self, boat: usize, time: i32) -> f64 {
         let noise = self.noise[(self.throw(Throw::Noise, boat, time) * POOL as f64) as usize];
         let felt = |(storm, &(depth, late_s)): (&Storm, &(f64, f64))| {
-            let local = f64::from(time) - late_s;
-            let inside_s =
-                (local - f64::from(storm.during.start) + 1.0).min(f64::from(storm.during.end) - local);
-            depth * (inside_s / (storm.ramp_s + 1.0)).clamp(0.0, 1.0)
+            depth * storm.strength(f64::from(time) - late_s)
         };
         let fate = &self.boats[boat];
         fate.level + noise - self.story.storms.iter().zip(&fate.storms).map(felt).sum::<f64>()
@@ -229,6 +228,11 @@ impl World {
         let heard = self.contact(boat, signed);
         let luck = self.throw(Throw::Delivery, boat, 0);
         heard + if heard == began_at { 20.0 + 180.0 * luck } else { 5.0 + 25.0 * luck } as i32
+    }
+
+    /// How long `check` takes on the boat, which is within a quarter of the usual.
+    pub fn check_s(&self, boat: usize) -> i32 {
+        (self.story.check_s * (0.75 + 0.5 * self.throw(Throw::Check, boat, 0))) as i32
     }
 
     /// How long a report takes to reach shore.

@@ -8,6 +8,7 @@ fn options(only: &str, boats: &[u16], rollouts: u64) -> Options {
         past: false,
         boats: boats.to_vec(),
         rollouts,
+        stories: Vec::new(),
         seed: 7,
         only: only.to_owned(),
         explain: false,
