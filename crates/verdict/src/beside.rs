@@ -1,23 +1,26 @@
 //! Lasting falls beside steady neighbours, which accuse a release even once those neighbours run it too.
 //!
 //! No lot chose the two sides, so chance cannot be reckoned. Instead the falls must follow the release in a way that weather
-//! does not: they came with each boat's own switch, or they struck most of a stage, or half the fleet.
+//! does not: they came with each boat's own switch, or they lie scattered, or they struck most of a stage, or half the fleet.
 
 use driftnet_base::{BitSet, BoatId, BoatMap};
 
 use crate::{
-    Boat, Draw, Evidence, Rule, Toss,
-    constants::{FEWEST_ACCUSING, LASTING_S, ONE_NEIGHBOURHOOD, SWITCH_FALLS_ONE_IN, WINDOW_SLOTS},
+    Boat, Toss,
+    constants::{
+        CLUMPING, FEWEST_ACCUSING, FEWEST_SCATTERED, LASTING_FALLS_ONE_IN, LASTING_S, ONE_NEIGHBOURHOOD,
+        WINDOW_SLOTS,
+    },
     plain::{Falls, Sides},
     standing::{Fall, Staged, Standings},
 };
 
 impl<'a> Standings<'a> {
-    /// What the plain rule makes of such falls, once the last stage has left too few boats on the old version.
+    /// What the plain rule makes of such falls, once few boats may be left on the old version.
     pub fn lasting_falls(&self) -> Option<Falls<'a>> {
         let scene = self.scene;
         let lasting: Vec<_> = self.staged.iter().filter(|it| it.has_a_lasting_fall()).collect();
-        if !scene.is_last() || lasting.len() < FEWEST_ACCUSING {
+        if !self.may_lack_controls() || lasting.len() < FEWEST_ACCUSING {
             return None;
         }
         let fleet = self.present().count();
@@ -28,11 +31,18 @@ impl<'a> Standings<'a> {
 
         let at_switch = part(&|it| self.fell_as_it_switched(it));
         let ids: BitSet = at_switch.iter().map(|it| it.boat.id.0).collect();
-        let enough = scene.case.boats.len() / SWITCH_FALLS_ONE_IN + 1;
+        let enough = scene.case.boats.len() / LASTING_FALLS_ONE_IN + 1;
         if at_switch.len() >= enough && self.are_beside_steady_boats(&at_switch, &ids, true) {
             // An island that comes late has baselines of its own weather, and no other boat has.
             let side = self.against_the_rest(at_switch, fleet, enough, |it| ids.contains(it.boat.id.0));
             sides.push(Sides { is_makeshift: true, ..side });
+        }
+        if lasting.len() >= enough.max(FEWEST_SCATTERED)
+            && let Some(spared) = self.spared_among(&lasting)
+            && !self.others_show_weather()
+        {
+            let side = self.against_the_rest(lasting.clone(), fleet, enough, Staged::has_a_lasting_fall);
+            sides.push(Sides { others: self.sample(spared), ..side });
         }
         for stage in 0..scene.planned {
             // Only the boats that were drawn count. Pinned ones may be neighbours, and share a squall.
@@ -44,7 +54,7 @@ impl<'a> Standings<'a> {
                 sides.push(self.against_the_rest(fallen, size, size / 2 + 1, |it| it.stage <= stage));
             }
         }
-        let half = (fleet + self.moved_on).div_ceil(2);
+        let half = (fleet + self.elsewhere()).div_ceil(2);
         // A storm over the whole fleet often spares a few boats.
         let spared = self.scene.boats().count() - self.down();
         if lasting.len() >= half
@@ -66,29 +76,28 @@ impl<'a> Standings<'a> {
             };
             it.fall.is_some_and(is_old) && !it.has_a_lasting_fall()
         };
-        let could_recall = self.scene.is_last()
+        let could_recall = self.may_lack_controls()
             && (FEWEST_ACCUSING..self.scene.boats().count()).contains(&self.down())
             && !self.others_show_weather();
         self.staged.iter().filter(move |it| could_recall && is_due(it)).map(|it| it.boat)
     }
 
-    /// Whether the evidence is of boats that fell after a good soak in a complete rollout, and that are neither most of a
-    /// lot nor half the fleet. Shore looks for as long as they run the version, so chance will put a few falls together.
-    pub fn is_a_late_minority(&self, evidence: &Evidence) -> bool {
-        let scene = self.scene;
-        let fell_at_s = |id| scene.boat(id)?.measurements?.fell_at_s;
-        let is_down = |id| evidence.boats.contains(&id) || fell_at_s(id).is_some();
-        let is_most =
-            |draw: &Draw| 2 * draw.tosses.iter().filter(|it| is_down(it.drawn)).count() > draw.tosses.len();
-        let in_soak =
-            evidence.boats.iter().filter(|&&id| fell_at_s(id).is_some_and(|it| it <= scene.plan.soak_s));
-        scene.case.has_passed
-            && scene.is_last()
-            && evidence.fault.is_none()
-            && !matches!(evidence.rule, Rule::HeldBack { .. })
-            && 2 * in_soak.count() <= evidence.boats.len()
-            && 2 * self.down() < self.present().count()
-            && !scene.stages.iter().flat_map(|it| &it.plan.lots.draws).any(is_most)
+    /// The last stage uses up the controls, and so does a stage that is widened again and again.
+    fn may_lack_controls(&self) -> bool {
+        self.scene.is_last() || self.scene.plan.lots.is_extra
+    }
+
+    /// The mates of these boats that have not fallen, if the falls lie scattered. Weather strikes neighbours together, so
+    /// in a storm the mate of a fallen boat is down far more often than any other boat.
+    fn spared_among(&self, fallen: &[&Staged]) -> Option<Vec<&'a Boat<'a>>> {
+        let (groups, down) = (self.smallest_groups(), self.boats_down());
+        let mut mates = Vec::from_iter(fallen.iter().flat_map(|it| self.mates(&groups, it)));
+        let share = mates.iter().filter(|it| down.contains(it.id.0)).count() as f64 / mates.len() as f64;
+        let usual = self.down() as f64 / self.present().count() as f64;
+        mates.retain(|it| !down.contains(it.id.0));
+        mates.sort_unstable_by_key(|it| it.id);
+        mates.dedup_by_key(|it| it.id);
+        (share < (usual + CLUMPING).min(0.5)).then_some(mates)
     }
 
     /// Compares the fallen boats with all that are not `exposed` in the same way.
@@ -121,26 +130,39 @@ impl<'a> Standings<'a> {
     /// Whether most of the fallen boats have a mate in their smallest group that has not fallen. The `left_out` boats tell
     /// nothing of the weather, and `if_alone` is the answer for a boat with no other mate.
     fn are_beside_steady_boats(&self, fallen: &[&Staged], left_out: &BitSet, if_alone: bool) -> bool {
-        let draws = self.scene.stages.iter().flat_map(|it| &it.plan.lots.draws);
-        let mut tosses: Vec<_> = draws.flat_map(|it| &it.tosses).collect();
-        tosses.sort_by_key(|toss| std::cmp::Reverse(toss.controls.len()));
-        let mut groups = BoatMap::<&Toss>::default();
-        for toss in tosses {
-            toss.members().for_each(|member| groups.insert(member, toss));
-        }
-        let staged = self.staged.iter().filter(|it| it.fall.is_some()).map(|it| it.boat);
-        let others = self.others.iter().copied().filter(|boat| self.falls_of(boat).next().is_some());
-        let down: BitSet = staged.chain(self.falling()).chain(others).map(|boat| boat.id.0).collect();
+        let (groups, down) = (self.smallest_groups(), self.boats_down());
         let is_beside = |it: &&&Staged| {
-            let group = groups.get(it.boat.id).into_iter().flat_map(|toss| toss.members());
-            let mates = group.filter(|&id| id != it.boat.id && !left_out.contains(id.0));
-            let mates = mates.filter(|&id| self.scene.boat(id).is_some_and(|it| it.measurements.is_some()));
+            let mates = self.mates(&groups, it).map(|mate| mate.id).filter(|id| !left_out.contains(id.0));
             mates
                 .map(|id| !down.contains(id.0) && !self.shares_the_fall(id, it))
                 .reduce(|one, other| one || other)
                 .unwrap_or(if_alone)
         };
         2 * fallen.iter().filter(is_beside).count() > fallen.len()
+    }
+
+    fn smallest_groups(&self) -> BoatMap<&'a Toss> {
+        let mut tosses: Vec<_> = self.scene.tosses().collect();
+        tosses.sort_by_key(|toss| std::cmp::Reverse(toss.controls.len()));
+        let mut groups = BoatMap::default();
+        for toss in tosses {
+            toss.members().for_each(|member| groups.insert(member, toss));
+        }
+        groups
+    }
+
+    /// The other members of the boat's group that shore has a report of.
+    fn mates(&self, groups: &BoatMap<&'a Toss>, of: &Staged) -> impl Iterator<Item = &'a Boat<'a>> {
+        let (id, group) = (of.boat.id, groups.get(of.boat.id).copied());
+        let mates = group.into_iter().flat_map(Toss::members).filter(move |&mate| mate != id);
+        mates.filter_map(|mate| self.scene.boat(mate)).filter(|it| it.measurements.is_some())
+    }
+
+    /// Every boat that has fallen or begun to, staged or not.
+    fn boats_down(&self) -> BitSet {
+        let staged = self.staged.iter().filter(|it| it.fall.is_some()).map(|it| it.boat);
+        let others = self.others.iter().copied().filter(|boat| self.falls_of(boat).next().is_some());
+        staged.chain(self.falling()).chain(others).map(|boat| boat.id.0).collect()
     }
 
     /// Whether the mate is down from the time of the fallen boat's baseline. If it was staged later, it may have taken its

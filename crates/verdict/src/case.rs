@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 
 use crate::{
-    Clock, Measurements, Plan, Shortfall, Stage,
+    Clock, Measurements, Plan, Shortfall, Stage, Toss,
     constants::{FRESH_S, LOST_AFTER_S},
     measurements::Tag,
     plan::{in_order, newest_planned},
@@ -102,6 +102,11 @@ impl<'a> Scene<'a> {
     /// The boats that are evidence, by number.
     pub fn boats(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         self.by_number.iter().flatten().copied()
+    }
+
+    /// Every toss of every stage.
+    pub fn tosses(&self) -> impl Iterator<Item = &'a Toss> {
+        self.stages.iter().flat_map(|it| &it.plan.lots.draws).flat_map(|it| &it.tosses)
     }
 
     /// Whether a stage for everyone has been signed.

@@ -55,6 +55,10 @@ pub const DECISIVE_POWER: f64 = 2.0;
 pub const CHANCE: f64 = 0.02;
 /// Two of the fallen boats may be captured, so without them it must still be below this. Tuned.
 pub const CHANCE_WITHOUT_TWO: f64 = 0.125;
+/// Fallen canaries are not all captured if the lot draws so many captured boats with a probability below this. A guess.
+pub const CHANCE_OF_LIARS: f64 = 0.002;
+/// The tour has 256 places, so among 900 boats this many hold about one neighbourhood.
+pub const PLACES_IN_A_PART: u8 = 8;
 /// Late falls count if they strike this share of the boats, or if their probability is below this. Tuned.
 pub const LATE_PART: f64 = 2.0 / 3.0;
 pub const LATE_CHANCE: f64 = 0.002;
@@ -64,6 +68,8 @@ pub const SICK_PART: f64 = 1.0 / 6.0;
 /// A fall is slight unless it is this many standard errors of the boat's own noise. A guess, which is high because the
 /// noise is estimated from a dozen slots, and shore looks at every boat again and again.
 pub const BEYOND_NOISE: f64 = 4.5;
+/// It takes this many steps between values to tell their noise. A guess.
+pub const TELLING_STEPS: f64 = 4.0;
 /// Fewer faults than this are too common to count as a fall. A guess.
 pub const FAULTS_IN_A_FALL: f64 = 3.0;
 /// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.
@@ -81,8 +87,13 @@ pub const STEADY_SHARE: f64 = 0.25;
 /// Where both sides run the release, a fall counts once it has lasted this long, which is longer than a front takes to
 /// cross a group.
 pub const LASTING_S: u32 = 180;
-/// Falls that came with the switch count on more than one boat in this many. Fewer may be captured. As in version 0.1.0.
-pub const SWITCH_FALLS_ONE_IN: usize = 20;
+/// Falls that came with the switch, or that lie scattered, count on more than one boat in this many. Fewer may be captured.
+/// As in version 0.1.0.
+pub const LASTING_FALLS_ONE_IN: usize = 20;
+/// Scattered falls count on this many boats, which is over half a neighbourhood. The edge of a storm scatters fewer. Tuned.
+pub const FEWEST_SCATTERED: usize = 16;
+/// Falls lie scattered if the share of the fallen boats' mates that are down exceeds the fleet's by less than this. A guess.
+pub const CLUMPING: f64 = 0.1;
 /// All the boats of a fleet this small are neighbours, since one radio reaches about as many.
 pub const ONE_NEIGHBOURHOOD: usize = 30;
 /// A large lot confirms a fault if one of its boats in this many has it, since a few always do. A guess.

@@ -20,6 +20,8 @@ pub struct Order<'a> {
     pub size: usize,
     /// Boats that the operator wants in this stage.
     pub pinned: &'a [BoatId],
+    /// The boats that this very order names. Other pins are remembered from earlier orders.
+    pub named: &'a [BoatId],
     pub style: Style,
 }
 
@@ -93,9 +95,11 @@ pub fn draw(
     // Once a stage for everyone has been signed, another can only end its holdback.
     let is_for_everyone = stages.iter().any(|stage| stage.boats.is_none());
     if is_for_everyone || order.size >= order.fleet {
-        // A pin that an earlier stage has was awaited there, unless the operator did without it, or is repeating that stage.
+        // A remembered pin was awaited at its own stage, unless the operator did without it, or is repeating that stage.
         let passed = || stages.iter().filter(|it| it.boats.is_some() || order.style != Style::ByHand);
-        let is_new = |boat: &BoatId| passed().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat);
+        let is_new = |boat: &BoatId| {
+            order.named.contains(boat) || passed().flat_map(|it| it.plan.lots.pinned()).all(|it| it != *boat)
+        };
         let pins = urn.pins(&Vec::from_iter(order.pinned.iter().copied().filter(is_new)));
         let mut lots = match order.style {
             Style::Rollout { hold_back } if !is_for_everyone => {
@@ -141,7 +145,7 @@ impl Urn<'_> {
         for size in [fleet.div_ceil(4), fleet.div_ceil(2)] {
             // A turn that adds less than an eighth of the fleet is not worth its wait.
             if size > staged + fleet / 8 && draws.len() < most_draws {
-                let (boats, draw) = self.draw(size - staged, None, LARGEST_GROUP);
+                let (boats, draw) = self.turn(size - staged);
                 staged = size;
                 draws.extend(draw);
                 turns.push(boats);
@@ -177,15 +181,17 @@ impl Urn<'_> {
         let is_among = |&at: &usize| among.is_some_and(|among| among.contains(self.tour[at].id.0));
         let ends = heard.iter().position(is_among).zip(heard.iter().rposition(is_among));
         let near = ends.map(|(first, last)| &heard[first..=last]).filter(|near| near.len() >= 3 * count);
-        let (mut boats, mut tosses) = self.toss(near.unwrap_or(&heard), count, largest_group);
-        if boats.len() < count {
-            let (more_boats, more_tosses) =
-                self.toss(&self.pool(|_| true), count - boats.len(), largest_group);
-            boats.add(&more_boats);
-            tosses.extend(more_tosses);
-        }
-        let kept = cut(0..tosses.len(), tosses.len().min(MOST_TOSSES)).map(|part| tosses[part.start].clone());
-        (boats, Some(Draw { tosses: kept.collect() }).filter(|draw| !draw.tosses.is_empty()))
+        let first = self.toss(near.unwrap_or(&heard), count, largest_group);
+        let rest = self.toss(&self.pool(|_| true), count - first.0.len(), largest_group);
+        joined(first, rest)
+    }
+
+    /// Takes `count` boats for a turn of the last stage. Boats that shore has not heard get their share, in groups of their
+    /// own. An island that has missed the rollout then tries the release on some of its boats, beside the rest.
+    fn turn(&mut self, count: usize) -> (BitSet, Option<Draw>) {
+        let [heard, away] = [true, false].map(|is_heard| self.pool(|boat| boat.is_heard == is_heard));
+        let share = count * away.len() / (heard.len() + away.len()).max(1);
+        joined(self.toss(&heard, count - share, LARGEST_GROUP), self.toss(&away, share, LARGEST_GROUP))
     }
 
     /// Cuts the pool into `count` stretches, and takes one boat of each by lot.
@@ -228,6 +234,14 @@ impl Urn<'_> {
         }
         kinds.into_iter().flat_map(|(boats, _, share)| cut(boats, share)).collect()
     }
+}
+
+/// The boats of two sets of tosses, and one draw of as many of those as a stage has room for.
+fn joined((mut boats, mut tosses): (BitSet, Vec<Toss>), more: (BitSet, Vec<Toss>)) -> (BitSet, Option<Draw>) {
+    boats.add(&more.0);
+    tosses.extend(more.1);
+    let kept = cut(0..tosses.len(), tosses.len().min(MOST_TOSSES)).map(|part| tosses[part.start].clone());
+    (boats, Some(Draw { tosses: kept.collect() }).filter(|draw| !draw.tosses.is_empty()))
 }
 
 /// Cuts a range into parts whose lengths differ by one at most.

@@ -208,6 +208,7 @@ impl<'a> Group<'a> {
         // later than the drawn boat.
         let covers = || heard.settled_at(self.settle_s) <= span.start;
         let is_comparable = match subject {
+            Subject::Metric(_, tag) if heard.has_a_gap(tag, &span) => false,
             Subject::Metric(..) if self.must_have_switched(index) => runs == Runs::This && covers(),
             Subject::Metric(_, tag) => covers() || heard.covered_earlier(tag, &span),
             Subject::Fault(Fault::Rejection) => {
@@ -222,6 +223,7 @@ impl<'a> Group<'a> {
                     is_exposed && has_settled && heard.has_stopped_measuring(self.stage, span),
                 )));
             }
+            Subject::Fault(Fault::Recent) if index > 0 && !self.is_held => !heard.was_idle(&span),
             Subject::Fault(_) => true,
         };
         is_comparable.then(|| subject.change(heard, self.stage, span))?

@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Fault, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Fault, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
@@ -21,12 +21,23 @@ use crate::{
 
 /// What shore should do about a release now.
 pub fn judge(case: &Case) -> Finding {
-    let rebased = Scene::new(case).map(|scene| rebased(&scene)).unwrap_or_default();
-    let mut boats = case.boats.to_vec();
-    for (index, measurements) in &rebased {
+    let numbered = case.boats.iter().enumerate();
+    let fair = Vec::from_iter(
+        numbered.filter_map(|(at, it)| Some((at, it.measurements?.without_chosen_samples()?))),
+    );
+    let boats = amended(case.boats, &fair);
+    let rebased =
+        Scene::new(&Case { boats: &boats, ..*case }).map(|scene| rebased(&scene)).unwrap_or_default();
+    judge_like_with_like(&Case { boats: &amended(&boats, &rebased), ..*case })
+}
+
+/// The boats, with other measurements for those at these indexes.
+fn amended<'a>(boats: &[Boat<'a>], amendments: &'a [(usize, Measurements)]) -> Vec<Boat<'a>> {
+    let mut boats = boats.to_vec();
+    for (index, measurements) in amendments {
         boats[*index].measurements = Some(measurements);
     }
-    judge_like_with_like(&Case { boats: &boats, ..*case })
+    boats
 }
 
 fn judge_like_with_like(case: &Case) -> Finding {
@@ -190,7 +201,7 @@ impl<'a> Judge<'a, '_> {
     fn second_opinion(&self, doubt: &Evidence) -> Option<Falls<'a>> {
         let is_open = matches!(doubt.rule, Rule::Lots { .. }) && self.scene.plan.lots.is_extra;
         let is_calm = self.tally.others_fallen.len() < FEWEST_ACCUSING;
-        (is_open && is_calm).then(|| self.standings.falls_among(&doubt.boats))?
+        (is_open && is_calm).then(|| self.standings.clear_falls())?
     }
 
     /// Whether more boats could settle a doubt that the reports on their way will not. More would be harmed in vain.
@@ -209,9 +220,6 @@ impl<'a> Judge<'a, '_> {
     }
 
     fn support(&self, evidence: &Evidence) -> Support {
-        if self.standings.is_a_late_minority(evidence) {
-            return Support::Lacking;
-        }
         self.standings.support(evidence, || self.widening(BitSet::default()).is_some())
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Clock, MOST_METRICS, Metric, Plan,
-    constants::{SLOTS, STAY_SLOTS, WINDOW_SLOTS},
+    constants::{LONGEST_SLOT_S, SLOTS, STAY_SLOTS, WINDOW_SLOTS},
     odds::is_beyond_noise,
 };
 
@@ -255,6 +255,39 @@ impl Measurements {
     pub(crate) fn covered_earlier(&self, metric: Tag, span: &Range<i64>) -> bool {
         let oldest = self.last(self.series(metric).map_or(0, |series| series.slots.len() as u32)).start;
         oldest <= span.start && span.end <= self.left_at()
+    }
+
+    /// Whether the boat has no value of the metric for a stretch of the span, as happens during a `check`. Its mean is
+    /// then of other weather than its neighbours'. A sample that is merely late makes no gap.
+    pub(crate) fn has_a_gap(&self, metric: Tag, span: &Range<i64>) -> bool {
+        let slots = self.series(metric).map_or(&[][..], |series| &series.slots);
+        let mut gaps_s = self.slots_in(span.clone()).scan(0, |gap_s, (slot, _)| {
+            let is_empty = slots.get(slot).is_none_or(|&byte| byte == Series::NO_VALUE);
+            *gap_s = if is_empty { *gap_s + self.slot_s() } else { 0 };
+            Some(*gap_s)
+        });
+        gaps_s.any(|gap_s| gap_s >= LONGEST_SLOT_S.into())
+    }
+
+    /// Whether the boat has no faults in the span, but may have had none only because it was not measuring.
+    pub(crate) fn was_idle(&self, span: &Range<i64>) -> bool {
+        self.faults(span.clone()) == 0.0
+            && !self.series.is_empty()
+            && self.series.iter().all(|it| self.has_a_gap(it.metric, span))
+    }
+
+    /// The report without the slots from before its last load, if it has any and they are not of the version before.
+    ///
+    /// After a revert, version 0.3.0 drops each low sample, and dates its load by the last of those. The earlier slots
+    /// then hold only its better samples.
+    pub(crate) fn without_chosen_samples(&self) -> Option<Self> {
+        let current = usize::from(self.current_slots);
+        let ran_it_before = self.ran_s > u32::from(self.loaded_s);
+        (ran_it_before && self.series.iter().any(|it| it.slots.len() > current)).then(|| {
+            let mut heard = self.clone();
+            heard.series.iter_mut().for_each(|it| it.slots.truncate(current));
+            heard
+        })
     }
 
     /// The mean of a metric over a span of shore's clock, if the boat has any value in it.

@@ -26,7 +26,7 @@ pub struct Neighbours<'a> {
 impl<'a> Neighbours<'a> {
     pub fn new(scene: &'a Scene<'a>, unstaged: &[&'a Boat<'a>]) -> Self {
         let mut places = BoatMap::default();
-        for toss in scene.stages.iter().flat_map(|it| &it.plan.lots.draws).flat_map(|it| &it.tosses) {
+        for toss in scene.tosses() {
             for member in toss.members() {
                 places.insert(member, toss.place);
             }

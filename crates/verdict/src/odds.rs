@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::constants::{
     BAR_GROWS_AFTER_S, BEYOND_NOISE, GREATEST_WEIGHT, LEAST_ODDS, LIARS_SHARE, MOST_LEFT_OUT, ODDS_PER_BOAT,
-    WEIGHT_POWER, WEIGHT_SCALE,
+    TELLING_STEPS, WEIGHT_POWER, WEIGHT_SCALE,
 };
 
 /// The gains of one group, with the drawn boat's first.
@@ -21,13 +21,15 @@ pub fn median(values: impl IntoIterator<Item = f64>) -> f64 {
 
 /// Whether a change between the means of so many values is more than the noise of a series of them explains.
 ///
-/// The noise is taken from the steps between values. The greatest two are left out, since a fall may take two.
+/// The noise is taken from the steps between values. The greatest two are left out, since a fall may take two. A few
+/// steps can all be small by luck, so fewer than [`TELLING_STEPS`] count for more.
 pub fn is_beyond_noise(change: f64, series: impl Iterator<Item = f64>, counts: [f64; 2]) -> bool {
     let values: Vec<_> = series.collect();
     let mut steps: Vec<_> = values.windows(2).map(|pair| (pair[0] - pair[1]).abs()).collect();
     steps.sort_unstable_by(f64::total_cmp);
     steps.truncate(steps.len().saturating_sub(2).max(1));
-    let noise = steps.iter().sum::<f64>() / steps.len().max(1) as f64;
+    let kept = steps.len().max(1) as f64;
+    let noise = steps.iter().sum::<f64>() / kept * (TELLING_STEPS / kept).max(1.0);
     change.abs() >= BEYOND_NOISE * noise * counts.iter().map(|count| count.recip()).sum::<f64>().sqrt()
 }
 
@@ -135,6 +137,12 @@ mod tests {
                 prop_assert!((0..end).all(|start| logs[start..end].iter().sum::<f64>() <= worst + 1e-9));
             }
         }
+    }
+
+    #[test]
+    fn two_values_that_happen_to_agree_do_not_show_a_boat_to_be_free_of_noise() {
+        let stands_out = |change| is_beyond_noise(change, [0.93, 0.933, 0.95, 0.965].into_iter(), [2.0, 1.0]);
+        assert!(!stands_out(0.035) && stands_out(0.2));
     }
 
     #[test]

@@ -5,16 +5,15 @@
 //! freshly report that they did not. If there are no others, only falls within the soak count. A boat that is
 //! unheard counts for neither side.
 
-use std::ops::Range;
-
-use driftnet_base::BoatId;
+use std::{collections::BTreeSet, ops::Range};
 
 use crate::{
-    Boat, Change, Evidence, Fault, Measurements, Rule, Runs,
+    Boat, Change, Evidence, Fault, Measurements, Rule, Runs, Toss,
     constants::{
-        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LASTING_S, LATE_CHANCE, LATE_PART,
-        LIARS_SHARE, LONGEST_SLOT_S, LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, ONE_NEIGHBOURHOOD,
-        OTHERS_MAY_FALL, SICK_PART, SLOTS, STAY_SLOTS, STEADY_GAIN, STEADY_SHARE, WITNESSES,
+        AWAY_AFTER_S, CHANCE, CHANCE_OF_LIARS, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LASTING_S, LATE_CHANCE,
+        LATE_PART, LIARS_SHARE, LONGEST_SLOT_S, LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, ONE_NEIGHBOURHOOD,
+        OTHERS_MAY_FALL, PLACES_IN_A_PART, SICK_PART, SLOTS, STAY_SLOTS, STEADY_GAIN, STEADY_SHARE,
+        WITNESSES,
     },
     healthy::is_nearly_all,
     measurements::Tag,
@@ -83,16 +82,11 @@ impl<'a> Standings<'a> {
         sides.iter().filter_map(|sides| self.compare(sides)).max_by_key(|falls| falls.is_proven)
     }
 
-    /// Applies the rule to the boats that the lots accuse, against the rest of the fleet. Each good toss speaks for a
-    /// release, so lots are slow to convict one that harms few boats. `None` unless more have clearly fallen than may be
-    /// captured in the whole fleet.
-    pub fn falls_among(&self, accused: &[BoatId]) -> Option<Falls<'a>> {
-        let fallen: Vec<_> = self
-            .staged
-            .iter()
-            .filter(|it| accused.contains(&it.boat.id) && it.fall.is_some_and(Fall::is_clear))
-            .collect();
-        if fallen.len() as f64 <= (LIARS_SHARE * self.scene.case.boats.len() as f64).ceil() {
+    /// Applies the rule to the boats that have clearly fallen, against the rest of the fleet. Each good toss speaks for a
+    /// release, so lots are slow to convict one that harms few boats. `None` if the fallen boats may all be captured.
+    pub fn clear_falls(&self) -> Option<Falls<'a>> {
+        let fallen: Vec<_> = self.staged.iter().filter(|it| it.fall.is_some_and(Fall::is_clear)).collect();
+        if self.may_be_captured(&fallen) {
             return None;
         }
         let others = self.others.iter().copied().filter(|boat| self.scene.unheard_s(boat) < AWAY_AFTER_S);
@@ -105,6 +99,23 @@ impl<'a> Standings<'a> {
             others,
             ..Sides::default()
         })
+    }
+
+    /// Whether the fleet may have so many captured boats, and the lot could well have drawn them. Extra draws are made near
+    /// the doubt, so for that the boats on one part of the tour count as one.
+    fn may_be_captured(&self, fallen: &[&Staged]) -> bool {
+        let (fleet, staged) = (self.scene.case.boats.len(), self.staged.len());
+        let liars = (LIARS_SHARE * fleet as f64).ceil() as usize;
+        let is_found =
+            |toss: &&Toss| !toss.controls.is_empty() && fallen.iter().any(|it| it.boat.id == toss.drawn);
+        let parts = || {
+            BTreeSet::from_iter(self.scene.tosses().filter(is_found).map(|it| it.place / PLACES_IN_A_PART))
+        };
+        let may_be_drawn = |found: usize| {
+            found < FEWEST_ACCUSING
+                || chance_of(found, staged, liars.saturating_sub(found), fleet - staged) >= CHANCE_OF_LIARS
+        };
+        fallen.len() <= liars && may_be_drawn(parts().len())
     }
 
     fn compare(&self, sides: &Sides<'a, '_>) -> Option<Falls<'a>> {
@@ -135,7 +146,13 @@ impl<'a> Standings<'a> {
         let is_outage = subject.fault() == Some(Fault::Silence)
             && unheard > 0
             && chance_of(fell, sides.exposed, unheard, sides.others.len()) >= CHANCE;
+        // Shore looks for as long as boats run the release, so one captured boat could wait for a storm, and stay steady.
+        let lacks_a_witness = subject.fault().is_none()
+            && !sides.others.is_empty()
+            && steady < WITNESSES
+            && self.came_after_the_soak(&sides.fallen);
         let is_proven = others_are_steady
+            && !lacks_a_witness
             && !is_outage
             && is_sure
             && evidence.boats.len() >= fewest
@@ -255,7 +272,7 @@ impl<'a> Standings<'a> {
             self.scene.case.has_passed && 2 * fallen.iter().filter(is_known).count() > fallen.len();
         let soaked_well = if is_old_news { self.left_well } else { 0 };
         Sides {
-            late_among: self.are_late(&fallen).then_some(exposed.len() + self.moved_on),
+            late_among: self.are_late(&fallen).then_some(exposed.len() + self.elsewhere()),
             fallen,
             exposed: exposed.len() + soaked_well,
             // A boat or two that are alone on a version are not most of its boats.
@@ -271,12 +288,16 @@ impl<'a> Standings<'a> {
     /// release's first trial. Shore looks for as long as boats run it, so some storm will spare the few other boats.
     fn are_late(&self, fallen: &[&Staged]) -> bool {
         let scene = self.scene;
-        let in_soak =
-            fallen.iter().filter(|it| it.fall.is_some_and(|it| (1..=scene.plan.soak_s).contains(&it.at_s)));
         scene.is_last()
             && !scene.is_first_trial()
             && scene.case.boats.len() > ONE_NEIGHBOURHOOD
-            && 2 * in_soak.count() <= fallen.len()
+            && self.came_after_the_soak(fallen)
+    }
+
+    /// Whether no more than half of these falls began in the soak.
+    fn came_after_the_soak(&self, fallen: &[&Staged]) -> bool {
+        let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
+        2 * fallen.iter().filter(|it| it.fall.is_some_and(is_in_soak)).count() <= fallen.len()
     }
 
     /// The boats to ask, of these that the fallen could be compared with.
@@ -361,7 +382,7 @@ impl<'a> Standings<'a> {
                 change.now >= 1.0 || !heard.has_stopped_measuring(*stage, heard.last(2 * STAY_SLOTS))
             }
             Subject::Fault(_) => true,
-            Subject::Metric(..) => heard.covers(span),
+            Subject::Metric(_, tag) => heard.covers(span) && !heard.has_a_gap(*tag, span),
         };
         counts.then_some(change)
     }

@@ -126,6 +126,11 @@ impl<'a> Standings<'a> {
         boats.map(|it| it.boat).filter(|boat| boat.measurements.is_some_and(|it| it.fell_at_s.is_some()))
     }
 
+    /// How many staged boats were last heard on a newer version, be it live or rolled back.
+    pub fn elsewhere(&self) -> usize {
+        self.moved_on + self.unknown.len()
+    }
+
     /// How many staged boats have fallen, or begun to.
     pub fn down(&self) -> usize {
         self.staged.iter().filter(|it| it.fall.is_some()).count() + self.falling().count()

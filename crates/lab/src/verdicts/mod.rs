@@ -43,7 +43,7 @@ pub struct Options {
     /// How many stories of each kind
     #[arg(long, default_value_t = 1000)]
     pub rollouts: u64,
-    /// Play only the stories with these numbers, as `--explain` prints them
+    /// Play only the stories with these numbers. `--explain` then prints them however they end
     #[arg(long, value_delimiter = ',', conflicts_with = "rollouts")]
     pub stories: Vec<u64>,
     #[arg(long, default_value_t = 1)]
@@ -135,7 +135,7 @@ fn play(
             Some(format!("release {index} ({}) {}", release.kind, outcome.flaw(release.is_sick)?))
         };
         let flaws: Vec<_> = played.iter().enumerate().filter_map(flaw).collect();
-        if options.explain && !flaws.is_empty() {
+        if options.explain && (!flaws.is_empty() || !options.stories.is_empty()) {
             eprintln!("Story {number} of {boats} boats: {}\n{:?}\n{trace}", flaws.join(", "), world.story);
         }
         played

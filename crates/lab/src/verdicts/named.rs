@@ -131,6 +131,19 @@ const FALLS: &[Named] = &[
     ("Drop of 0.05 on a fifth of the hardware", &[900, 100], |it, _| {
         it.sicken(LowersScore(0.05), Scattered(it.boats / 5));
     }),
+    ("Drop of 0.2 on a tenth of the boats", &[900], |it, _| it.sicken(LowersScore(0.2), Scattered(90))),
+    ("Drop of 0.2 on a seventh of the boats, after 20 minutes of running", &[900], |it, _| {
+        it.sicken(LowersScore(0.2), Scattered(it.boats / 7));
+        it.release.onset = Onset::AtAge(1200);
+    }),
+    ("Drop of 0.2 on a seventh of the boats, at dusk", &[900], |it, _| {
+        it.sicken(LowersScore(0.2), Scattered(it.boats / 7));
+        it.release.onset = Onset::AtTime(2400);
+    }),
+    ("Drop of 0.2 on an island of 57 that missed the rollout", &[900], |it, _| {
+        it.sicken(LowersScore(0.2), Island(57));
+        it.outages.push((Island(57), -300..3000));
+    }),
     ("Drop of 0.05 on an island of 135", &[900], |it, _| it.sicken(LowersScore(0.05), Island(135))),
     ("Drop of 0.05 on an island of 36", &[900], |it, _| it.sicken(LowersScore(0.05), Island(36))),
     ("Drop of 0.05 on an island of 57 that was away", &[900], |it, _| sick_and_away(it, 0.05, 57)),

@@ -168,7 +168,7 @@ impl<'a> Shore<'a> {
         // The operator pins the same neighbours for every release, unless they are unheard.
         let pins = if stages.is_empty() && size < tour.len() { orders.pins.min(size) } else { 0 };
         let pinned: Vec<_> = tour.iter().filter(|it| it.is_heard).map(|it| it.id).take(pins).collect();
-        let order = Order { fleet: tour.len(), size, pinned: &pinned, style };
+        let order = Order { fleet: tour.len(), size, pinned: &pinned, named: &[], style };
         let cohort = draw(&order, &stages, &tour, &mut self.lots).expect("the tour has every boat");
 
         let second = Metric { name: SECOND_METRIC.to_owned(), ..Metric::score(DROP) };

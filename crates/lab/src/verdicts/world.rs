@@ -101,6 +101,7 @@ impl World {
             fleet,
             size: cohort_size(fleet, self.story.stages[0]),
             pinned: &[],
+            named: &[],
             style: Style::ByHand,
         };
         let canaries = draw(&order, &[], &tour, &mut self.lots()).ok().and_then(|cohort| cohort.boats);

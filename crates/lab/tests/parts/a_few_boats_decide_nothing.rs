@@ -263,9 +263,8 @@ fn the_earlier_stages_falling_late_is_no_recall_if_the_last_is_in_the_same_storm
 
 /// Shore looks for as long as boats run the version, so sooner or later chance alone puts a few falls together.
 #[test]
-fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() {
-    for (of_canaries, of_second, is_recalled) in [(2, 2, false), (4, 12, false), (5, 0, true), (0, 26, true)]
-    {
+fn after_the_last_soak_it_takes_the_lots_or_most_of_a_stage() {
+    for (of_canaries, of_second, is_recalled) in [(2, 2, false), (4, 12, true), (5, 0, true), (0, 26, true)] {
         let mut sea = Sea::complete(plan(NINE_CANARIES));
         let first = sea.canaries();
         let second = sea.cohort(1).into_iter().filter(|boat| !first.contains(boat));

@@ -327,15 +327,16 @@ fn a_stage_for_everyone_by_hand_awaits_its_pinned_boat() {
     }
 }
 
-/// A known issue: journal/bugs/6.74-a-late-pin-is-ignored.md.
 #[test]
-#[should_panic(expected = "healthy without its pinned boat")]
-fn even_if_a_narrower_stage_had_that_pin() {
-    let mut sea = Sea::calm();
-    sea.on_hold = set(&[1]);
-    [40.0, 100.0].into_iter().for_each(|percent| sea.order(staging(percent, &[1], &[])));
-    sea.sail(15 * MINUTE, well);
-    assert!(sea.finding().verdict != Verdict::Healthy, "healthy without its pinned boat");
+fn a_pin_of_a_narrower_stage_is_awaited_only_if_the_order_names_it_again() {
+    for pins in [&[1][..], &[]] {
+        let mut sea = Sea::calm();
+        sea.on_hold = set(&[1]);
+        sea.order(staging(40.0, &[1], &[]));
+        sea.order(staging(100.0, pins, &[]));
+        sea.sail(15 * MINUTE, well);
+        check!(sea, (sea.finding().verdict == Verdict::Healthy) == pins.is_empty(), pins);
+    }
 }
 
 #[test]

@@ -139,6 +139,18 @@ fn a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts() {
     assert_eq!(row.count(|outcome| outcome.recalled_at.is_some() || outcome.alerts), 8, "{row}");
 }
 
+#[test]
+fn a_sickness_of_scattered_boats_is_recalled_whenever_it_comes() {
+    all_end_rightly("on a tenth of the boats", &[], 8);
+    all_end_rightly("on a seventh of the boats", &[], 4);
+}
+
+#[test]
+fn a_sick_island_that_missed_the_rollout_is_recalled_for_within_seven_minutes() {
+    let row = &named("that missed the rollout", &[], 4)[0];
+    assert!(row.recalled() == 4 && row.seconds(100) <= Some(420), "{row}");
+}
+
 /// An open bug: see journal/bugs/7.13-an-uneven-storm.md.
 #[test]
 #[should_panic(expected = "an uneven storm recalled")]

@@ -122,6 +122,27 @@ fn a_sickness_on_one_kind_of_hardware_is_recalled_before_the_last_stage() {
     }
 }
 
+/// The first boats fall only once the rollout is complete, and most of their neighbours stay well.
+#[test]
+fn a_late_sickness_of_a_third_of_the_boats_is_recalled() {
+    let release = "health = 0.7\nsick = 'random:33%'\nsick_after = '25m'";
+    let outcome = roll_out(RADIOS[1], 60, release, HOLD_BACK, "", RECALLED);
+    let complete = time_of(&outcome, |it| *it == AuditAction::Ended(Ending::Complete));
+    assert!(complete < time_of(&outcome, |it| matches!(it, AuditAction::RolledBack { .. })));
+}
+
+/// The squall comes as the first boats have recovered from the revert, and the rest are still leaving out low scores.
+#[test]
+fn a_squall_just_after_a_revert_does_not_recall_the_version_before() {
+    for delay_s in [40, 55, 70] {
+        let events = event("ended = 2", "publish", "version = 3\ndelta = '10kB'")
+            + &event("after = '0s'", "stage", "version = 3\npercent = 100")
+            + &event("after = '2m'", "rollback", "version = 3")
+            + &event(&format!("after = '{delay_s}s'"), "weather", "by = -0.1\nover = '45s'");
+        roll_out(RADIOS[1], 45, "", "", &events, "running = 2\nrolled_back = [3]");
+    }
+}
+
 fn a_tenth_reboot_each_minute(minutes: usize) -> String {
     (event("after = '50s'", "power-cut", "boats = 'random:10%'")
         + &event("after = '10s'", "start", "boats = 'same'"))

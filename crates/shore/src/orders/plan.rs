@@ -91,6 +91,8 @@ pub(crate) struct Step {
     pub hold_back_s: u32,
     /// If set, the stage is for none but these boats, whoever else has gained its labels.
     pub within: Option<BitSet>,
+    /// The boats that the operator's order for this very stage names.
+    pub named: Vec<String>,
 }
 
 impl Default for Plan {
@@ -178,7 +180,7 @@ impl HoldBack {
 impl Step {
     /// A stage that takes effect at once, with no turns and no holdback.
     pub fn by_hand(staging: Staging) -> Self {
-        Self { staging, style: Style::ByHand, hold_back_s: 0, within: None }
+        Self { staging, style: Style::ByHand, hold_back_s: 0, within: None, named: Vec::new() }
     }
 
     /// The stage that adds the boats which this one held back, and no others.

@@ -7,6 +7,7 @@ mod clock;
 mod fall;
 mod lone;
 mod past;
+mod recovery;
 mod role;
 mod samples;
 mod saved;
@@ -26,6 +27,7 @@ use self::{
     clock::ShoreClock,
     lone::ScoreSource,
     past::Stint,
+    recovery::Recovery,
     role::Role,
     samples::{Samples, slot_of},
     saved::Baseline,
@@ -38,8 +40,8 @@ pub use self::{
 use crate::{
     Clock, MOST_METRICS, Measurements, Metric, Stage,
     constants::{
-        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, RECOVERY_S, SLOTS,
-        STILL_THERE_S, WINDOW_SLOTS,
+        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, STILL_THERE_S,
+        WINDOW_SLOTS,
     },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
 };
@@ -61,11 +63,8 @@ pub struct Logbook {
     saved_at: Time,
     /// When the detector last loaded a version, in this start.
     loaded_at: Option<Time>,
-    /// Until when low scores may be left over from a newer version that the boat has had to leave.
-    recovers_until: Time,
-    /// Whether the latest sample was left out for that reason.
-    is_still_low: bool,
-    /// The date to give the fall, if the scores are low for longer than that.
+    recovery: Recovery,
+    /// The date to give the fall, if the scores are still low when the recovery ends.
     relapse_at_s: u32,
     samples: Samples,
     score_source: ScoreSource,
@@ -98,8 +97,7 @@ impl Logbook {
             has_changed: false,
             saved_at: now,
             loaded_at: None,
-            recovers_until: now,
-            is_still_low: false,
+            recovery: Recovery::default(),
             relapse_at_s: 0,
             samples: Samples::default(),
             score_source: ScoreSource::default(),
@@ -149,13 +147,11 @@ impl Logbook {
         self.saved.ran_s = self.ran_s(now);
         let had_faults = self.has_faults(now);
         // Nothing that was measured on a version that the boat has had to leave is the older version's.
-        if self.saved.version > Some(version) {
+        let is_revert = self.saved.version > Some(version);
+        if is_revert {
             self.forget_troubles();
             self.samples = Samples::default();
-            self.recovers_until = now + seconds(RECOVERY_S.into());
-            self.is_still_low = false;
-        } else if self.saved.version != Some(version) {
-            self.recovers_until = now;
+            self.recovery = Recovery::begin(now);
         }
         self.saved.version = Some(version);
         if let Some(left) = left {
@@ -164,7 +160,7 @@ impl Logbook {
             let resumed = self.saved.past.switch(left, version);
             self.inherit_fall(now);
             // A boat that the older version did not help was down before this switch, and its first samples show how far.
-            if std::mem::take(&mut self.is_still_low) {
+            if !is_revert && self.recovery.end() {
                 (self.saved.fell_at_s, self.saved.past.inherited_gain) = (Some(0), None);
             }
             self.begin_soak();
@@ -195,19 +191,12 @@ impl Logbook {
         let values = &self.score_source.note(values);
         self.has_succeeded = true;
         self.given.extend(values.iter().map(|(name, _)| Tag::of_metric(name)));
-        if self.is_still_low && now >= self.recovers_until {
+        if !self.recovery.is_over(now, now >= self.settled_at()) {
+            return self.note_sample_in_recovery(now, values);
+        }
+        if self.recovery.end() {
             self.saved.fell_at_s = Some(self.relapse_at_s);
             self.has_changed = true;
-        }
-        self.is_still_low = now < self.recovers_until && self.is_below_baseline(values);
-        if self.is_still_low {
-            // The detector has not settled yet.
-            self.saved.ran_s = self.ran_s(now);
-            self.loaded_at = self.loaded_at.map(|_| now);
-            return;
-        }
-        if now >= self.settled_at() {
-            self.recovers_until = now;
         }
         let score = Tag::of_metric(Metric::SCORE);
         let is_watched = |metric| metric == score || self.role.measured.contains(&metric);
@@ -235,6 +224,16 @@ impl Logbook {
             self.has_told_of_soak = true;
             let first_sample = self.settled_at() + self.sample_every.unwrap_or_default();
             self.voice.note_news_from(self.slot_end(first_sample.min(now)), Urgency::News);
+        }
+    }
+
+    /// A low sample shows that the detector has yet to settle, so that time begins again.
+    fn note_sample_in_recovery(&mut self, now: Time, values: &[(&str, f64)]) {
+        let is_low = self.is_below_baseline(values);
+        self.recovery.note_sample(is_low);
+        if is_low {
+            self.saved.ran_s = self.ran_s(now);
+            self.loaded_at = self.loaded_at.map(|_| now);
         }
     }
 
@@ -294,9 +293,11 @@ impl Logbook {
         let is_thin =
             |it: &Baseline| it.means.is_empty() || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE;
         let is_loading = self.loaded_at.is_none() && now - self.started_at < seconds(BOOT_S.into());
-        let may_come = self
-            .sample_every
-            .is_some_and(|every| is_loading || self.is_booting(now) || now < self.settled_at() + 2 * every);
+        // The sample that shows a recovery does not count.
+        let runs = 2 + u32::from(self.recovery.is_on(now));
+        let may_come = self.sample_every.is_some_and(|every| {
+            is_loading || self.is_booting(now) || now < self.settled_at() + runs * every
+        });
         may_come && self.saved.baselines.iter().any(|it| it.is_open && is_thin(it))
     }
 

@@ -42,12 +42,26 @@ fn so_is_a_late_fall_of_most_of_a_stage() {
 }
 
 #[test]
+fn so_is_a_late_fall_of_many_scattered_boats() {
+    for (stages, one_in) in [(&[6, 50, 200][..], 3), (&[6, 50, 200], 7), (&[27, 225, 900], 10)] {
+        assert!(recalls(&mut long_after(stages), 330, |boat| boat.id.0 % one_in == 0), "{stages:?}");
+    }
+}
+
+#[test]
 fn a_late_fall_of_fewer_boats_only_alerts() {
-    for stages in [&[12][..], &[9, 30], &[6, 50, 200]] {
+    for (stages, one_in) in [(&[12][..], 3), (&[9, 30], 3), (&[6, 50, 200], 13), (&[27, 225, 900], 20)] {
         let mut fleet = long_after(stages);
-        assert!(!recalls(&mut fleet, 900, |boat| boat.id.0 % 3 == 0), "{stages:?}");
+        assert!(!recalls(&mut fleet, 900, |boat| boat.id.0 % one_in == 0), "{stages:?}");
         assert!(fleet.finding().alert.is_some());
     }
+}
+
+#[test]
+fn nor_does_a_late_fall_of_many_neighbours_recall() {
+    let mut fleet = long_after(&[6, 50, 200]);
+    assert!(!recalls(&mut fleet, 900, |boat| boat.id.0 <= 66));
+    assert!(fleet.finding().alert.is_some());
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl Fleet {
     }
 
     pub fn stage(&mut self, size: usize, pinned: &[BoatId], style: Style) {
-        let order = Order { fleet: self.boats.len(), size, pinned, style };
+        let order = Order { fleet: self.boats.len(), size, pinned, named: &[], style };
         let cohort = draw(&order, &views(&self.stages), &tour(self.boats.len()), &mut self.rng).unwrap();
         let plan =
             Plan { lots: cohort.lots, ..Plan::new(Clock(self.now), self.soak_s, self.metrics.clone()) };

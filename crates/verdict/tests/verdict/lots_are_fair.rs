@@ -7,7 +7,8 @@ use proptest::prelude::*;
 use crate::fleet::{Fleet, tour};
 
 fn first_stage(fleet: usize, size: usize, style: Style, tour: &[Candidate], seed: u64) -> Cohort {
-    draw(&Order { fleet, size, pinned: &[], style }, &[], tour, &mut Rng::with_seed(seed)).unwrap()
+    draw(&Order { fleet, size, pinned: &[], named: &[], style }, &[], tour, &mut Rng::with_seed(seed))
+        .unwrap()
 }
 
 fn plan(lots: Lots) -> Plan {
@@ -61,7 +62,7 @@ fn boats_that_shore_has_heard_are_drawn_first() {
         let boats = first_stage(100, size, Style::ByHand, &tour, 1).boats.unwrap();
         assert_eq!(boats.iter().filter(|&boat| boat <= 10).count(), size.min(10));
     }
-    let order = Order { fleet: 100, size: 11, pinned: &[], style: Style::ByHand };
+    let order = Order { fleet: 100, size: 11, pinned: &[], named: &[], style: Style::ByHand };
     assert_eq!(draw(&order, &[], &tour[..10], &mut Rng::with_seed(1)), Err(TooFewBoats));
 }
 

@@ -49,7 +49,7 @@ impl Voyage {
 
     pub fn stage(&mut self, version: u64, size: usize, pinned: &[u16], style: Style) {
         let pinned = Vec::from_iter(pinned.iter().copied().map(BoatId));
-        let order = Order { fleet: self.boats.len(), size, pinned: &pinned, style };
+        let order = Order { fleet: self.boats.len(), size, pinned: &pinned, named: &[], style };
         let earlier = self.views(|it| it == version);
         let cohort = draw(&order, &earlier, &tour(order.fleet), &mut Rng::with_seed(version)).unwrap();
         let plan =

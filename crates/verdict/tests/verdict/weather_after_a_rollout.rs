@@ -98,3 +98,28 @@ fn a_squall_over_pinned_canaries_recalls_no_complete_rollout() {
     voyage.passed.insert(2);
     assert!(!voyage.recalls(2, 400, |boat| if boat.id.0 <= 9 { 0.6 } else { WELL }), "the squall recalls it");
 }
+
+#[test]
+fn a_fall_after_the_soak_takes_two_steady_boats_since_one_may_be_captured() {
+    for (staged, is_recalled) in [(&[1, 2, 3, 4, 5][..], false), (&[1, 2, 3, 4], true)] {
+        let mut voyage = Voyage::new(6);
+        voyage.pin(2, staged);
+        voyage.sail(900, |_| WELL);
+        voyage.passed.insert(2);
+        assert_eq!(voyage.recalls(2, 600, sick_on_2), is_recalled, "{staged:?}");
+    }
+}
+
+#[test]
+fn boats_that_have_yet_to_revert_still_count_among_those_that_ran_a_version() {
+    let mut voyage = Voyage::new(100);
+    voyage.stage(2, 100, &[], Style::Rollout { hold_back: 3 });
+    voyage.sail(7200, |_| WELL);
+    voyage.passed.insert(2);
+    let boats = voyage.running(2);
+    voyage.pin(3, &boats[9..]);
+    voyage.sail(100, |_| WELL);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+    voyage.roll_back(3);
+    assert!(!voyage.recalls(2, 600, |boat| if boats[..6].contains(&boat.id.0) { 0.6 } else { WELL }));
+}

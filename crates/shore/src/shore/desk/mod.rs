@@ -218,6 +218,7 @@ impl Shore {
             Order::Stage(order) => {
                 let settings = self.settings_after(order.version, &order.named(), &order.picks)?;
                 let step = Step::by_hand(settings.staging(order.version, order.percent));
+                let step = Step { named: order.named().boats.into_keys().collect(), ..step };
                 self.stage(ticket, &step, Author::Operator)?
             }
             Order::Begin(version, order) => {

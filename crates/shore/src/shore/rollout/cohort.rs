@@ -72,7 +72,9 @@ impl Shore {
         };
         let may_be_drawn = |boat: &BoatId| percent == 100.0 || !wishes.excluded.contains(boat.0);
         let tour = self.tour(roster.boats.iter().map(|member| member.id).filter(may_be_drawn), secret);
-        let order = Order { fleet, size, pinned: &wishes.pinned, style: step.style.clone() };
+        let named =
+            Vec::from_iter(roster.boats.iter().filter(|it| step.named.contains(&it.name)).map(|it| it.id));
+        let order = Order { fleet, size, pinned: &wishes.pinned, named: &named, style: step.style.clone() };
         let mut rng = Rng::with_seed(lot(secret, &(size as u64).to_le_bytes()));
         let cohort = draw(&order, &case::drawn_stages(earlier), &tour, &mut rng)
             .map_err(|TooFewBoats| Refusal::TooFewLeft { size })?;
