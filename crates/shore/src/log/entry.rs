@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, Position, Runners, Sharing, State, Term};
+use super::{EntryId, OwnStage, Position, Runners, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -54,6 +54,9 @@ pub struct Basis {
     pub(crate) is_conditional: bool,
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) overtakes: BTreeSet<Position>,
+    /// With a rollback at one of several shores: its writer had not heard of it before, so the entry is no repeat.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_first_hand: bool,
     /// With a release: a line for each large file that it brought in.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) introduced: Vec<String>,
@@ -73,6 +76,9 @@ pub struct Basis {
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
+    /// With any stage that a shore of this log has signed, unless it orders a retry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) own_stage: Option<Box<OwnStage>>,
     /// With a stage or a declaration: who ran each track that is only for some labels.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) runners: Vec<Runners>,
