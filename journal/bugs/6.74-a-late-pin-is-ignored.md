@@ -26,5 +26,6 @@ and the rollout completed without the boat. A stage by hand now repeats the pins
 **The first fix also broke `rollout --stages 100 --pin` in a fleet with a holdback,** which a later check of the fixes found. The pins were a fourth draw, boats take only three, and the
 rollout was stuck. They now take the place of the turn to half the fleet: `a_rollout_straight_to_everyone_has_room_for_a_pin_beside_its_holdback`.
 
-**What is left.** Widening a stage by hand to 100% does without a pin that the narrower stage was still waiting for, as `promote` does, even if the order names the boat again. The draw
-gets a version's remembered pins and the newly named ones as one list, and we did not attempt to part them. `even_if_a_narrower_stage_had_that_pin` is expected to fail.
+**The last of it.** Widening a stage by hand to 100% did without a pin that the narrower stage was still waiting for, even if the order named the boat again. The draw got a version's
+remembered pins and the newly named ones as one list. It now gets the boats that the order names apart, and signs their pins again. A pin that is only remembered is still
+dropped there, as `promote` drops it. The test is `a_pin_of_a_narrower_stage_is_awaited_only_if_the_order_names_it_again`, whose first half was an expected failure.

@@ -199,7 +199,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 6. Evidence and its release | A repeated stage for everyone drops its pin | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
 | 6. Evidence and its release | A thief's labels outlast the rotation that voids its stage | limit | [6.73](6.73-the-log-lacks-a-voided-stages-labels.md) |
 | 6. Evidence and its release | A last stage with a new pin and a holdback can never be signed | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
-| 6. Evidence and its release | Widening a stage to 100% by hand drops a pin that it names | open | [6.74](6.74-a-late-pin-is-ignored.md) |
+| 6. Evidence and its release | Widening a stage to 100% by hand drops a pin that it names | fixed | [6.74](6.74-a-late-pin-is-ignored.md) |
 | 7. Thin evidence | A late sickness with no holdback only alerts | partly fixed | [7.1](7.1-a-late-fall-only-alerts.md), [306](../306-falls-beside-steady-neighbours.md) |
 | 7. Thin evidence | A sickness of a few boats only alerts | partly fixed | [7.2](7.2-a-sick-island-only-alerts.md) |
 | 7. Thin evidence | Small fleets miss many sick releases | partly fixed | [7.11](7.11-small-fleets-have-no-holdback.md), [308](../308-small-fleets-and-what-stays-open.md) |
@@ -222,6 +222,15 @@ The files here whose names begin with a letter are about bugs from before that r
 | 7. Thin evidence | A late storm that spares a few boats recalls a good release | fixed | [7.17](7.17-a-late-storm-spares-the-held-boats.md) |
 | 7. Thin evidence | A fleet with a past gets more wrong or stuck verdicts than the aim | partly fixed | [348](../348-a-fleet-with-a-past.md) |
 | 7. Thin evidence | Short soaks take longer than the tests of 0.1.0 allowed | open | [362](../362-the-old-demands.md) |
+| 7. Thin evidence | A squall just after a revert recalls the good fallback | fixed | [441](../441-no-sample-is-chosen-by-its-value.md) |
+| 7. Thin evidence | A slow `check` recalls good releases | partly fixed | [441](../441-no-sample-is-chosen-by-its-value.md) |
+| 7. Thin evidence | A late sickness of scattered boats is never recalled | fixed | [442](../442-a-late-sickness-of-some-boats.md) |
+| 7. Thin evidence | A late sickness of one island is taken for a storm | limit | [442](../442-a-late-sickness-of-some-boats.md) |
+| 7. Thin evidence | One captured control recalls a good release | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
+| 7. Thin evidence | A widened stage is never judged beside its steady boats | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
+| 7. Thin evidence | A sickness of a tenth of 900 boats is held for ever | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
+| 7. Thin evidence | A sick island that missed the rollout stays sick for twelve minutes | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
+| 7. Thin evidence | Noise beside a baseline of one sample recalls a good release | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
 | 8. Stages as shares | A pause in the last stage is forgotten | fixed | [8.2](8.2-a-pause-in-the-last-stage.md) |
 | 8. Stages as shares | A repeated pipeline undoes a pause | fixed | [8.3](8.3-a-repeated-pipeline-undoes-a-pause.md) |
 | 8. Stages as shares | A staged boat is said to be excluded | fixed | [8.4](8.4-a-staged-boat-is-called-excluded.md) |

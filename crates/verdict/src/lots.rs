@@ -174,9 +174,11 @@ impl<'a> Tosses<'a> {
         })
     }
 
+    /// The bar rises with the age that three quarters of the groups have. A few boats that come late make no old toss new.
     fn bar(&self, groups: &[usize]) -> f64 {
-        let youngest = groups.iter().map(|&index| self.groups[index].age_s).min();
-        bar(self.scene.case.boats.len(), youngest.unwrap_or(0))
+        let mut ages_s: Vec<_> = groups.iter().map(|&index| self.groups[index].age_s).collect();
+        ages_s.sort_unstable();
+        bar(self.scene.case.boats.len(), ages_s.get(ages_s.len() / 4).copied().unwrap_or(0))
     }
 
     fn needed(&self, run: &Run) -> impl Iterator<Item = &'a Boat<'a>> {

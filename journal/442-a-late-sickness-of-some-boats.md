@@ -1,0 +1,31 @@
+# A late sickness of some boats
+
+**The problem.** A release that ruined a seventh of the fleet, twenty minutes after each boat loaded it, was never recalled. Once a rollout was complete,
+`is_a_late_minority` vetoed the lots at any odds. It had been added for one story, and 0.2.0 had made this recall.
+
+The first two columns are the misses in 16 plays of the named stories "Drop of 0.2 on a seventh of the boats", among 900 boats. The rest are the good releases
+recalled and the sick ones missed in [the random stories](440-stories-that-draw-more.md) of seed 1.
+
+| Option | By age | At dusk | 12 boats | 30 boats | 100 boats |
+|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 16 | 16 | 12, 54 | 9, 35 | 10, 20 |
+| Delete the veto | 7 | not run | 12, 54 | 9, 35 | 10, 20 |
+| Keep it, and recall for falls at the same age in two stages | 0 | not run | 12, 53 | 9, 34 | 10, 19 |
+| Recall for falls on a twentieth that have a steady mate, above 30 boats | not run | not run | 12, 54 | 9, 35 | 18, 16 |
+| Recall for scattered falls on a twentieth, at any size | not run | not run | 14, 50 | 14, 29 | 13, 16 |
+| The same, above 30 boats (and with no veto, for the first two columns) | 0 | 0 | 12, 54 | 9, 35 | 13, 16 |
+| **The same, on at least 16 boats** | 0 | 0 | not run | not run | 10, 19 |
+
+**The veto is deleted.** Alone, that changed no count of the random stories, so it protected nothing there. Our guess that deleting it would be enough was wrong. Six drawn
+boats in seven stay well and speak for the release, the bar has risen with time, and the controls soon fall too. The lots found only 9 of 16.
+
+**The rule by age** finds those, after a median of 1,140 s from the first harm. It cannot see a sickness that comes by the clock, or a rollout of one stage.
+
+**Scattered falls** cover all three, after 950 s by age and 310 s at dusk, so we kept that rule alone. Weather strikes neighbours together. If the mates of the fallen boats are
+down hardly more often than any boat, and those that are spared are steady, the cause is not weather. Asking only for one steady mate failed: the edge of a storm gives
+that, and it cost eight false recalls for four misses. The edge can also scatter a handful of falls, so the rule takes 16 boats. That floor was chosen on these stories.
+
+**Cost.** No lot chose the sides. Over a twentieth of the fleet, and at least 16 boats, can now recall a release at any time if they are captured and scattered, where they had to lie at their
+switch before. So can another cause that strikes as many scattered boats and spares the holdback.
+
+**What is left.** A late sickness of one island gives the same reports as a storm over it. Only the lots and the holdback can tell them apart, and an island has few of either.
