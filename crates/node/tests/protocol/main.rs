@@ -7,6 +7,7 @@ mod office;
 
 mod a_boat_holds_what_it_says;
 mod a_boat_in_doubt_is_told_why;
+mod a_boat_is_shores_witness;
 mod a_boat_reports_what_it_measured;
 mod a_boat_steps_only_where_it_may;
 mod a_boat_that_has_gone_gets_few_offers;
@@ -21,6 +22,7 @@ mod a_failing_disk_or_detector_causes_no_loop;
 mod a_first_score_is_news;
 mod a_fix_lapses_unless_renewed;
 mod a_forbidden_model_is_replaced_or_stopped;
+mod a_hold_binds_the_whole_boat;
 mod a_hold_stops_only_moves_forward;
 mod a_liar_keeps_no_record_from_a_boat;
 mod a_long_history_strands_no_boat;
