@@ -49,7 +49,8 @@ impl Harbour {
         static HARBOURS: AtomicU16 = AtomicU16::new(0);
         Self {
             group: Group::new().unwrap(),
-            environment: BTreeMap::new(),
+            // Each command runs as if on a computer that has signed nothing before.
+            environment: [("XDG_STATE_HOME", "/dev/null".into())].into(),
             daemons: BTreeMap::new(),
             stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
             number: HARBOURS.fetch_add(1, Ordering::Relaxed),
@@ -295,6 +296,13 @@ impl Harbour {
     pub fn wait_running(&self, boat: &str, version: u32) {
         self.wait_until(&format!("{boat} runs version {version}"), || {
             self.status(boat)["running"] == version && self.is_current(boat, version)
+        });
+    }
+
+    pub fn wait_staged(&self, version: u32, percent: f64) {
+        self.wait_until(&format!("version {version} is staged to {percent}%"), || {
+            let is_it = |it: &Value| it["version"] == version && it["staged_percent"] == percent;
+            self.status("shore")["releases"].as_array().unwrap().iter().any(is_it)
         });
     }
 
