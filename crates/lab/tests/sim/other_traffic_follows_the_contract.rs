@@ -210,9 +210,9 @@ fn fades_drift_cuts_and_moves_are_the_same_without_the_delivery() {
 fn fades_beside_it_keep_their_share_and_their_length() {
     let mut air = Air::new(&[[0.5, 0.0]], "loss_burst = '200ms'", "share = 0.0001");
     let mut heard = vec![false; 200_000];
-    for frame in 0..heard.len() {
+    for (frame, heard) in heard.iter_mut().enumerate() {
         air.radio.send(SHORE, None, 10, ());
-        air.radio.run((frame as Micros + 1) * 10 * MILLISECOND, |_| heard[frame] = true);
+        air.radio.run((frame as Micros + 1) * 10 * MILLISECOND, |_| *heard = true);
     }
     let fades = Vec::from_iter(heard.split(|&heard| heard).map(<[_]>::len).filter(|&frames| frames > 0));
     let lost = fades.iter().sum::<usize>() as f64;
