@@ -90,7 +90,10 @@ impl Shore {
     pub(crate) fn knows_its_orders(&self) -> Result<bool, Refusal> {
         match self.recovery.unsure_of(self.track) {
             Some(since) if self.now - since >= SECOND_PLACE_TIMEOUT => Err(Refusal::SecondPlaceUnread),
-            since => Ok(since.is_none() && self.check_proof().is_ok() && !self.second_shore.leads()),
+            since => Ok(since.is_none()
+                && self.check_proof().is_ok()
+                && self.awaited_witnesses().is_none()
+                && !self.second_shore.leads()),
         }
     }
 
