@@ -240,6 +240,13 @@ class Events:
     def audited(self, action: str, version: int | None = None) -> list[Event]:
         return [a for a in self.audit if a.action == action and version in (None, a.version)]
 
+    def is_repeat(self, stage: Event) -> bool:
+        """Whether this entry only repeats a stage from before an amendment, which may have voided that."""
+        same = [
+            a for a in self.audited("staged", stage.version) if a.detail["percent"] == stage.detail["percent"]
+        ]
+        return any(a.serial < it.serial < stage.serial for a in same for it in self.audited("amended"))
+
     def read_cohorts(self) -> list[Event]:
         found: dict[tuple, float] = {}
         for e in self.logged("shore", "cohort"):

@@ -113,7 +113,7 @@ def a_restored_shore_holds_its_answers(r: Record) -> Cases:
         for a in [a for a in r.audited("staged") if a.by == "shore" and a.t > swap.t + SLACK]:
             ordered = any(c.end > swap.t and c.t < a.t for c in r.orders("resume", "begin", "promote"))
             yield (
-                ordered,
+                ordered or r.is_repeat(a),
                 f"shore was restored at {r.when(swap.t)}, and staged {a.version} unbidden at {r.when(a.t)}",
             )
 

@@ -133,13 +133,16 @@ def shore_widens_only_when_healthy_and_not_paused(r: Record) -> Cases:
             for c in r.orders("begin", version=a.version)
         ]
         verdicts = [j.detail["finding"]["verdict"] for j in r.audited("judged", a.version) if j.t <= a.t]
-        if any(a.detail["percent"] in plan[1:] for plan in plans):
+        if any(a.detail["percent"] in plan[1:] for plan in plans) and not r.is_repeat(a):
             yield (
                 verdicts[-1:] == ["healthy"],
                 f"shore staged {a.version} to {a.detail['percent']}% "
                 f"at {r.when(a.t)}, on the verdict {verdicts[-1:]}",
             )
-        yield bool(plans), f"shore staged {a.version} at {r.when(a.t)}, and nobody had ordered a rollout"
+        yield (
+            bool(plans) or r.is_repeat(a),
+            f"shore staged {a.version} at {r.when(a.t)}, and nobody had ordered a rollout",
+        )
         for c in [c for c in r.orders("pause", version=a.version) if c.rc == 0 and c.end < a.t - SLACK]:
             resumed = any(d.end > c.t and d.t < a.t for d in r.orders("resume", "begin"))
             yield (
