@@ -9,7 +9,7 @@ use crate::harbour::Harbour;
 #[test]
 fn its_trial_has_the_time_that_the_new_cap_needs() {
     let harbour = Harbour::launched(&["auk"]);
-    harbour.publish_config(2, "[radio]\nshare = 0.2\nrate = '1Mbps'\n");
+    harbour.publish_config(2, "[radio]\nshare = 0.3\nrate = '2Mbps'\n");
     harbour.stage_on(CONFIG, 2);
     harbour.wait_for("auk", "switching", 2);
     harbour.signal("shore", Signal::STOP);
