@@ -13,7 +13,8 @@ of 15 and 90 seconds. Any config that slows the radio had the same fault, such a
 | The daemon on trial asks for more time | The packaged launcher has no such message, and a broken daemon would set its own limit |
 | **The asking daemon reads the config, and takes the slower of the two radios** | The boats that relay for it may be on either, so the slower also suits a cap that is lifted |
 
-Nothing in the account of airtime changed.
+Nothing in the account of airtime changed. In one run of the same fleet, six boats tried the config in the 255 s after its stage, and all six kept it. The two furthest
+had built it and not yet begun their trials, and we did not trace why.
 
 **Cost.** A config that sets a cap and also breaks the radio is found as late as any bad release in a capped fleet: after 216 s at a cap of 0.2 on a channel of 2 Mbit/s, where it was 15 s.
 A boat that is still on 0.3.0 sets the old limits, so upgrade the program before you send a cap.
