@@ -28,7 +28,8 @@ pub struct Amendment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// `frame_key` is the one in use, for the new boats, if the founding one has been replaced. One that begins with shore
-    /// is a [roll call](Change::roll_call), and enrols nobody. One with no boats carries more envelopes of the revocation
+    /// is a [roll call](Change::roll_call), enrols nobody, and may carry a [crossing](crate::Crossing).
+    /// One with no boats carries more envelopes of the revocation
     /// before it: see [`Change::sign_in_parts`].
     Enrol {
         boats: Vec<Member>,

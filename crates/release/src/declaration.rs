@@ -133,7 +133,7 @@ impl Declared {
     }
 
     /// The track to which it gives a release key, and that key.
-    fn key(&self) -> Option<(TrackName, Public<role::Release>)> {
+    pub(crate) fn key(&self) -> Option<(TrackName, Public<role::Release>)> {
         match self.declaration.subject {
             Subject::Track(Founding { track, key, .. }) => Some((track, key?)),
             Subject::TrackKey { track, key } => Some((track, key)),

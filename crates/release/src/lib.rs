@@ -8,6 +8,7 @@ mod bounded;
 mod branch;
 mod chunk;
 mod code;
+mod crossing;
 mod declaration;
 mod delta;
 mod description;
@@ -48,6 +49,7 @@ pub use amendment::{Amendment, Change, Keys};
 pub use branch::Branch;
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
+pub use crossing::{Crossing, Omission};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};
 pub use delta::{
     Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,

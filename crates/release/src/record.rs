@@ -95,6 +95,10 @@ impl Content {
         }
     }
 
+    pub fn rollback(&self) -> Option<&Rollback> {
+        if let Self::Rollback(rollback) = self { Some(rollback) } else { None }
+    }
+
     /// The track of a manifest, a stage or a rollback.
     pub fn track(&self) -> Option<TrackName> {
         match self {

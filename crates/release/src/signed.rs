@@ -78,6 +78,7 @@ pub(crate) mod kind {
     pub const WARRANT: u8 = 50;
     pub const LOG_PIECE: u8 = 51;
     pub const UNIQUE_CHARTER: u8 = 70;
+    pub const CROSSING: u8 = 71;
     pub const SPLIT_REPORT: u8 = 72;
 }
 

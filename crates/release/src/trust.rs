@@ -1,7 +1,8 @@
 //! What a boat is given to believe before it goes to sea, and how the root has amended that since.
 //!
 //! Invariant: the chain of amendments only grows. Of two that claim one place, the first to arrive stays, so a
-//! retired root key can mislead no station that has heard of its retirement.
+//! retired root key can mislead no station that has heard of its retirement. Only a
+//! [crossing](crate::Crossing) puts another branch in its place.
 
 use std::sync::Arc;
 

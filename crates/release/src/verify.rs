@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A record is checked against the keys of the epoch that it names.
 //! - Once an epoch is closed, its keys can add nothing but the rollback of a release made by then.
-//! - A record that has ceased to stand never stands again. A rollback ceases only once all that it forbids has.
+//! - On one branch, a record that has ceased to stand never stands again. A rollback ceases only once all that it forbids has.
 
 use std::sync::Arc;
 
@@ -36,8 +36,16 @@ impl Trust {
             let place = signed::peek::<Amendment>(bytes).map_or(u32::MAX, |amendment| amendment.place);
             (place, signed::peek::<Declaration>(bytes).is_err())
         });
-        let follow = |bytes| self.verify(bytes).ok().inspect(|record| _ = self.amend(record));
-        records.into_iter().filter_map(follow).collect()
+        let (mut standing, mut refused) = (Vec::new(), Vec::new());
+        for bytes in &records {
+            match self.verify(bytes.clone()).inspect(|record| _ = self.amend(record)) {
+                Ok(record) => standing.push(record),
+                Err(_) => refused.push(bytes.clone()),
+            }
+        }
+        let Some((other, crossing)) = self.crossed_among(&standing, &refused) else { return standing };
+        *self = other;
+        self.replay([records, crossing.rollbacks].concat())
     }
 
     /// The release, if this is a manifest that was truly signed, and that a rotation did not keep.
@@ -63,9 +71,7 @@ impl Trust {
         match &record.content {
             Content::Release(release) => self.upholds_release(release),
             Content::Stage(stage) => self.is_open_or_lists(stage.epoch, record.id),
-            Content::Rollback(rollback) => {
-                rollback.epoch == self.epoch() || self.upholds_old_rollback(rollback)
-            }
+            Content::Rollback(rollback) => self.upholds_rollback(rollback),
             Content::Amendment(amendment) => self.fits(amendment, record.id),
             Content::Declaration(declared) => self.upholds_declaration(declared),
         }
@@ -80,6 +86,10 @@ impl Trust {
         release.epoch == self.epoch()
             || release.is_factory()
             || self.closing(release.epoch).is_some_and(|closing| closing.keeps(release))
+    }
+
+    pub(crate) fn upholds_rollback(&self, rollback: &Rollback) -> bool {
+        rollback.epoch == self.epoch() || self.upholds_old_rollback(rollback)
     }
 
     /// A crew on an island may have signed one that the root never saw, so these cannot be listed. One stands for

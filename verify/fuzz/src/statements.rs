@@ -37,6 +37,7 @@ pub fn run(input: &[u8]) {
     }
     let _ = Question::verify(&statement, ledger.trust());
     let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
+    let _ = crosses_by(&statement);
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -54,6 +55,18 @@ pub fn run(input: &[u8]) {
         station.wait(std::time::Duration::from_secs(1));
         (station.node.status(), station.node.fleet(station.now));
     }
+}
+
+/// Whether a station on one branch would follow another, whose last amendment carries this statement.
+fn crosses_by(statement: &Bytes) -> bool {
+    let shore = boat_key(BoatId::SHORE).public();
+    let branch = |change: Change| {
+        let mut trust = FLEET.trust.clone();
+        change.sign(&FLEET.root, &FLEET.trust).is_ok_and(|record| trust.amend(&record)).then_some(trust)
+    };
+    let own = branch(Change::roll_call(&roster(), shore));
+    let other = branch(Crossing::carrier(std::slice::from_ref(statement), &roster(), shore));
+    own.zip(other).is_some_and(|(own, other)| own.crossing_to(&other, &[]).is_some())
 }
 
 /// As docs/wire.md says, with the key that the first byte calls for.
@@ -127,6 +140,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         LogPiece::cut(b"started\n", BoatId(1), 1, &boat_key(BoatId(1)), trust).remove(0),
         LICENCE.clone(),
         trust.bytes().clone(),
+        Crossing::new([].into(), trust, vec![report()]).sign(&FLEET.root, trust).unwrap(),
         trust.charter().sign_unique([5; 32], &FLEET.root).unwrap().bytes().clone(),
         SplitReport::sign(BoatId(1), &boat_key(BoatId(1)), trust),
         roster().sign(&FLEET.root, trust),

@@ -7,6 +7,7 @@
 
 mod all;
 mod closing;
+mod crossing;
 mod in_service;
 mod past;
 mod publishing;

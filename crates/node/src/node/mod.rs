@@ -239,6 +239,7 @@ impl Node {
                 if let Some(record) = self.gossip.handle(cx, interface, ledgers, from, message) {
                     self.hear(record);
                 }
+                self.cross_if_ordered();
             }
         }
     }

@@ -21,6 +21,9 @@ impl Node {
         if self.leftovers.lacks_the_start_of(&bundle) {
             return self.refuse("the start of its delta has been cleared away meanwhile; try again".into());
         }
+        if let Err(error) = self.cross_for(&bundle.records) {
+            return self.refuse(error.to_string());
+        }
         // A lone rollback says nothing of what else the boat has missed.
         if bundle.records.iter().any(|record| matches!(record.content, Content::Stage(_))) {
             self.gossip.waking.note_import();
@@ -149,19 +152,29 @@ impl Node {
         let new = self.ledgers.insert(record.clone());
         if new {
             before.retain(|old| self.ledgers.record(old.id.into()).is_none());
-            self.keep_in_second(record, &before);
-            self.lapsed.extend(before);
-            self.rekey();
-            if let Content::Amendment(_) = record.content {
-                self.cx.prover.forget_keys();
-            }
-            self.gossip.learnt(&mut self.cx, &mut self.interface, &self.ledgers, record);
-            self.tell_tracks(record, forbids_more);
-            if record.content.release().is_some() {
-                self.cx.gained_at = Some(self.cx.now);
-            }
+            self.act_on(record, before, forbids_more);
         }
         new
+    }
+
+    /// Call once the ledger holds a new record, and has dropped the `lapsed` ones for it.
+    pub(super) fn act_on(
+        &mut self,
+        record: &Verified<Record>,
+        lapsed: Vec<Verified<Record>>,
+        forbids_more: bool,
+    ) {
+        self.keep_in_second(record, &lapsed);
+        self.lapsed.extend(lapsed);
+        self.rekey();
+        if let Content::Amendment(_) = record.content {
+            self.cx.prover.forget_keys();
+        }
+        self.gossip.learnt(&mut self.cx, &mut self.interface, &self.ledgers, record);
+        self.tell_tracks(record, forbids_more);
+        if record.content.release().is_some() {
+            self.cx.gained_at = Some(self.cx.now);
+        }
     }
 
     fn tell_tracks(&mut self, record: &Record, forbids_more: bool) {

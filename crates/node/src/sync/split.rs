@@ -19,6 +19,8 @@ pub(crate) struct Split {
     wanted: Recent<(RecordTag, Trust), MAX_WANTED>,
     /// Until when no third branch is fetched in this one's place.
     followed_until: Time,
+    /// Whether the branch has a new last amendment, which may carry a crossing.
+    has_grown: bool,
     /// Whether a station has been heard on the branch since the last report.
     is_heard: bool,
     report_from: Time,
@@ -31,7 +33,10 @@ impl Split {
     pub(super) fn hear_listing(&mut self, now: Time, own: &Trust, listing: &Listing) -> Option<RecordTag> {
         let fork = listing.fork_with(own)?;
         let before = match self.branch.as_ref().map(Branch::trust) {
-            Some(other) if listing.fork_with(other).is_none() && own.fork_with(other) <= Some(fork) => {
+            Some(other)
+                if listing.fork_with(other).is_none()
+                    && own.fork_with(other).is_some_and(|it| it <= fork) =>
+            {
                 self.is_heard |= now >= self.settles_at;
                 other.clone()
             }
@@ -54,8 +59,12 @@ impl Split {
         if Branch::follow(&mut self.branch, own, bytes) {
             self.followed_until = now + timers::BRANCH_PATIENCE;
             self.is_heard |= now >= self.settles_at;
-            self.wanted = Recent::default();
+            (self.wanted, self.has_grown) = (Recent::default(), true);
         }
+    }
+
+    pub fn take_grown(&mut self) -> Option<&Branch> {
+        self.branch.as_ref().filter(|_| std::mem::take(&mut self.has_grown))
     }
 
     /// Call when this station's own chain has changed.

@@ -39,6 +39,11 @@ impl Keyring {
         }
     }
 
+    /// Another branch of the amendments has other keys, even of the same generation.
+    pub(crate) fn forget_replacement(&mut self) {
+        self.replacement = None;
+    }
+
     pub fn generation(&self) -> Generation {
         self.newest().generation
     }

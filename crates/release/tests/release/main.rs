@@ -10,3 +10,4 @@ mod any_k_symbols_decode_a_chunk;
 mod deltas_are_small_and_exact;
 mod fitted_weights_are_the_same_on_every_processor;
 mod only_the_right_key_is_believed;
+mod only_the_root_in_force_moves_a_station;
