@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftnet_node::{BundlePart, Ledger, Ledgers};
 use driftnet_release::{
-    Chunk, Direct, MAX_RECORD_SIZE, Record, Release, Rollback, Trust, Verified, VerifyError,
+    Branch, Chunk, Direct, MAX_RECORD_SIZE, Record, Release, Rollback, Trust, Verified, VerifyError,
 };
 
 const LABEL: &[u8; 18] = b"driftnet bundle 1\n";
@@ -32,6 +32,8 @@ pub const SHORT_BUNDLE: u64 = 1 << 20;
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 const NO_FRESH_EXPORT: &str = "it was not written by `driftnet export`, or that warned that it may be old; export again at a \
                                station that is up to date";
+const LOSES_A_ROLLBACK: &str = "it moves this station to other amendments, which lack one of its rollbacks; export this \
+                                station's records, and give them to `driftnet reunite` as --other";
 const REFUSED: &str = "a record in it is refused";
 
 pub struct BundleWriter<W>(W);
@@ -112,6 +114,10 @@ pub struct BundleReader<R> {
     /// How many chunks of that entry's delta have been read.
     chunks_read: usize,
     fulfilled: Vec<Rollback>,
+    /// Amendments that contradict the reader's, while a crossing may yet follow them.
+    branch: Option<Branch>,
+    /// The branches that the reader has crossed to, until the ledgers have too.
+    crossed: Vec<Branch>,
 }
 
 /// What a station would make of a bundle.
@@ -143,7 +149,17 @@ impl<R: Read> BundleReader<R> {
             ensure!(charter.bytes() == trust.bytes(), "it is another fleet's");
             entry = read_entry(&mut input)?;
         }
-        Ok(Self { input, trust, export, may_be_old: false, entry, chunks_read: 0, fulfilled: Vec::new() })
+        Ok(Self {
+            input,
+            trust,
+            export,
+            may_be_old: false,
+            entry,
+            chunks_read: 0,
+            fulfilled: Vec::new(),
+            branch: None,
+            crossed: Vec::new(),
+        })
     }
 
     /// Adds the bundle's records to those that are `known`. The bundle's deltas are verified, and dropped.
@@ -162,6 +178,9 @@ impl<R: Read> BundleReader<R> {
             }
             has_deltas |= !part.chunks.is_empty();
             is_from_a_station |= part.records.iter().any(|it| !it.content.is_roots());
+            for branch in self.crossed.drain(..) {
+                ledgers.cross_to(&branch).context(LOSES_A_ROLLBACK)?;
+            }
             part.records.into_iter().for_each(|record| _ = ledgers.insert(record));
         }
         ensure!(!(stands_alone && self.may_be_old), NO_FRESH_EXPORT);
@@ -210,9 +229,13 @@ impl<R: Read> BundleReader<R> {
 
     fn records(&mut self) -> Result<BundlePart> {
         let (mut part, mut size) = (BundlePart::default(), 0);
-        while self.entry.0 == RECORD && size < PART_SIZE {
+        while self.entry.0 == RECORD && (size < PART_SIZE || self.branch.is_some()) {
             size += self.entry.1.len();
-            if let Some(record) = self.verify_entry()? {
+            if Branch::follow(&mut self.branch, &self.trust, &self.entry.1) {
+                part.records.extend(self.cross_if_ordered());
+            } else if self.branch.is_some() {
+                break;
+            } else if let Some(record) = self.verify_entry()? {
                 self.trust.amend(&record);
                 part.records.push(record);
             }
@@ -220,7 +243,17 @@ impl<R: Read> BundleReader<R> {
             self.may_be_old |= next == self.entry;
             self.entry = next;
         }
-        Ok(part)
+        if self.branch.is_some() { Err(VerifyError::Fork).context(REFUSED) } else { Ok(part) }
+    }
+
+    /// Returns the other branch's amendments, if the reader now follows it. The station decides again, by its own rollbacks.
+    fn cross_if_ordered(&mut self) -> Vec<Verified<Record>> {
+        let ordered = self.branch.take_if(|branch| self.trust.crossing_to(branch.trust(), &[]).is_some());
+        let Some(branch) = ordered else { return Vec::new() };
+        let amendments = branch.amendments().to_vec();
+        self.trust = branch.trust().clone();
+        self.crossed.push(branch);
+        amendments
     }
 
     fn chunks(&mut self) -> Result<BundlePart> {

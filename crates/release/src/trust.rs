@@ -196,6 +196,14 @@ impl Trust {
         self.changes().any(|change| matches!(change, Change::Revoke { boats, .. } if boats.contains(&boat)))
     }
 
+    /// Shore's own key, if there has been a revocation. Each names it.
+    pub fn shore_key(&self) -> Option<Public<role::Boat>> {
+        self.changes().rev().find_map(|change| match change {
+            Change::Revoke { shore, .. } => Some(*shore),
+            _ => None,
+        })
+    }
+
     /// The frame key that the fleet should be using.
     pub fn generation(&self) -> Generation {
         Generation(self.changes().filter(|change| matches!(change, Change::Revoke { .. })).count() as u32)

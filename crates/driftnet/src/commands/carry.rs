@@ -122,7 +122,7 @@ fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {
 /// Two copies of the fleet's folder number their declarations alike, and a station keeps only one of each such pair.
 /// A file with a new amendment is never refused for that, since it may answer a theft.
 fn ensure_one_folder_signed(file: &File, before: &Trust, after: &Trust) -> Result<()> {
-    if after.changes().count() > before.changes().count() {
+    if after.links().ne(before.links()) {
         return Ok(());
     }
     let founded = Ledgers::new(Trust::from_bytes(before.bytes().clone())?);
@@ -222,6 +222,13 @@ fn warn_of_voided_stages(before: &Status, after: &Status) {
 /// Adds the file's records to those that are `known`. With nothing known, the file must be an export.
 pub fn read_records(path: &Path, known: Option<Ledgers>) -> Result<Ledgers> {
     open(File::open(path)?, known.as_ref())?.merge_into(known)
+}
+
+/// What a station would hold that had only these files. They need not be exports.
+pub fn read_branch(files: &[PathBuf], fleet: &Trust) -> Result<Ledgers> {
+    files.iter().try_fold(Ledgers::new(fleet.before(0)), |known, path| {
+        read_records(path, Some(known)).with_context(|| format!("cannot use {}", path.display()))
+    })
 }
 
 fn open<R: Read>(input: R, known: Option<&Ledgers>) -> Result<BundleReader<BufReader<R>>> {

@@ -238,11 +238,7 @@ impl Fleet {
 
     /// The shore station's own key. Through it, this folder opens each new frame key as any station does.
     pub fn shore_key(&self) -> Result<Secret<role::Boat>> {
-        let named = self.trust().changes().rev().find_map(|change| match change {
-            Change::Revoke { shore, .. } => Some(shore),
-            _ => None,
-        });
-        match named.map(|key| identity::find_key(&self.folder, key)).transpose()? {
+        match self.trust().shore_key().map(|key| identity::find_key(&self.folder, &key)).transpose()? {
             None => identity::read_station_key(&self.folder),
             Some(Key::Secret(key)) => Ok(*key),
             Some(Key::Outside(_)) => bail!("a station's own key must be a secret in a file"),

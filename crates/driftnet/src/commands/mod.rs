@@ -27,6 +27,7 @@ mod publish;
 pub(crate) mod quantities;
 mod restored;
 mod retry;
+mod reunite;
 mod reverts;
 mod review;
 pub(crate) mod rollout;
@@ -94,6 +95,8 @@ enum Command {
     Rotate(amend::Rotate),
     /// Shut boats out of the fleet, and replace the key that models travel under
     Revoke(amend::Revoke),
+    /// Bring back the boats that follow amendments which contradict shore's
+    Reunite(reunite::Reunite),
     /// Run a boat's daemon
     Boat(StationArgs),
     /// Run the shore station
@@ -204,6 +207,7 @@ impl Cli {
             Command::Retry(command) => command.run(format),
             Command::Rotate(command) => command.run(format),
             Command::Revoke(command) => command.run(format),
+            Command::Reunite(command) => command.run(format),
             Command::Export(command) => command.run(format),
             Command::Backup(command) => command.run(format),
             Command::Restore(command) => command.run(format),

@@ -1,9 +1,11 @@
 //! Two copies of the fleet's folder each sign an amendment for one place, and a boat takes the one that shore has not.
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harbour::Harbour;
+
+const REUNITE: &str = "reunite --fleet fleet --records records --other old/amendments";
 
 /// `fleet/` has revoked dunlin. Coot was away, and has taken what `old/` signed by these commands. Auk lies between it and
 /// shore, which has published version 2.
@@ -29,10 +31,65 @@ fn is_alerted(harbour: &Harbour) -> bool {
 }
 
 #[test]
-fn shore_alerts_though_it_cannot_hear_the_boat() {
-    let harbour = split_by(&["revoke brant"]);
+fn shore_alerts_though_it_cannot_hear_the_boat_and_the_root_brings_the_boat_back() {
+    let mut harbour = split_by(&["revoke brant"]);
     harbour.wait_until("shore alerts", || is_alerted(&harbour));
     assert!(
         harbour.at_shore("status").contains("ALERT: some boats follow amendments that contradict shore's")
     );
+
+    harbour.refused(REUNITE, &["`driftnet revoke brant`"]);
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.ok(REUNITE);
+    harbour.at_shore("import fleet/amendments");
+    harbour.release(3);
+    harbour.wait_running("coot", 3);
+    assert!(!is_alerted(&harbour));
+    harbour.stop("coot", Signal::KILL);
+    harbour.start("coot");
+    harbour.release(4);
+    harbour.wait_running("coot", 4);
+}
+
+#[test]
+fn a_boat_keeps_the_rollback_that_its_crew_signed_under_the_other_keys() {
+    let mut harbour = split_by(&["rotate root rollout --records records"]);
+    harbour.ok("import records --config coot/driftnet.toml");
+    let keys = std::fs::read_dir(harbour.path("old")).unwrap().map(|it| it.unwrap().file_name());
+    let keys = Vec::from_iter(keys.filter_map(|it| it.into_string().ok()));
+    let new_key = |role| format!("old/{}", keys.iter().find(|it| it.starts_with(role)).unwrap());
+    harbour.ok(&format!("rollback 2 --key {} --config coot/driftnet.toml", new_key("rollout-")));
+    harbour.ok("export coots --records-only --config coot/driftnet.toml");
+
+    let reunite = "reunite --fleet fleet --records records --other coots";
+    harbour.refused(reunite, &["`driftnet rotate rollout`", "`driftnet rotate root`"]);
+    let rotated: Value =
+        serde_json::from_str(&harbour.ok("rotate rollout --fleet fleet --records records --json")).unwrap();
+    harbour.copy(rotated["keys"]["rollout"].as_str().unwrap(), "shore/identity");
+    harbour.ok("rotate root --fleet fleet --records records");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    harbour.at_shore("import fleet/amendments");
+    harbour.refused(reunite, &["`driftnet rollback 2`"]);
+    harbour.at_shore("rollback 2");
+    harbour.at_shore("export later --records-only");
+    let reunite = format!("{reunite} --records later");
+    harbour.refused(&reunite, &["root key of their own amendments"]);
+    harbour.copy(&new_key("root-"), "fleet");
+    harbour.ok(&reunite);
+    harbour.at_shore("import fleet/amendments");
+
+    let amendments = harbour.status("shore")["amendments"].clone();
+    harbour.wait_until("coot has crossed", || harbour.status("coot")["amendments"] == amendments);
+    assert_eq!(harbour.status("coot")["releases"][0]["rolled_back"], true);
+    harbour.release(3);
+    harbour.wait_running("coot", 3);
+}
+
+#[test]
+fn a_boat_that_only_the_other_copy_has_enrolled_is_named() {
+    let harbour = split_by(&["enrol --announce --out . eider"]);
+    assert!(harbour.ok(REUNITE).contains("Only the other copy has enrolled eider"));
+    harbour
+        .refused("reunite --fleet fleet --records records --other fleet/amendments", &["do not contradict"]);
 }

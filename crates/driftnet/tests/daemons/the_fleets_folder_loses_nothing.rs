@@ -159,18 +159,22 @@ fn an_earlier_file_can_be_imported_again_and_an_old_copy_can_still_revoke() {
     assert_eq!(harbour.status("shore")["fleet"]["boats"].as_array().unwrap().len(), 2);
 }
 
-/// A limit: journal/bugs/12.40.
 #[test]
-#[should_panic(expected = "the boat takes shore's records")]
-fn an_old_copy_splits_off_no_boat_that_has_missed_the_newer_amendment() {
+fn a_boat_that_an_old_copy_has_split_off_takes_shores_records_once_the_root_has_said_so() {
     let mut harbour = with_an_old_copy("revoke auk");
-    harbour.at_shore("export later --records-only");
-    harbour.stop("shore", Signal::TERM);
     harbour.start("coot");
     harbour.ok("revoke brant --fleet old");
-    harbour.run("import old/amendments --config coot/driftnet.toml");
-    let import = harbour.run("import later --config coot/driftnet.toml");
-    assert!(import.status.success(), "the boat takes shore's records");
+    harbour.ok("import old/amendments --config coot/driftnet.toml");
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.refused("import fleet/amendments --config coot/driftnet.toml", &["contradicts"]);
+    harbour.ok("reunite --fleet fleet --records records --other old/amendments");
+    harbour.at_shore("import fleet/amendments");
+    harbour.at_shore("export later --records-only");
+    harbour.ok("import later --config coot/driftnet.toml");
+    harbour.stop("coot", Signal::KILL);
+    harbour.start("coot");
+    assert_eq!(harbour.status("coot")["amendments"], 3);
+    harbour.refused("import old/amendments --config coot/driftnet.toml", &["contradicts"]);
 }
 
 #[test]
