@@ -24,7 +24,7 @@ all publishing with one rollback of version 4,294,967,295. And a rollback forbid
 have forbidden future numbers in advance; those now lapse with the epoch.
 
 **Not closed.** A root key can sign two successors. Any rule that picks by content lets a retired root win by grinding, and
-committing to the next key in advance only moves the problem on by one key. So the first to arrive stays, as in TUF. Also, a
+committing to the next key in advance only moves the problem on by one key. So the first to arrive stays, as in TUF. (The key in force at a branch's end can [order it left](434-crossing-between-branches.md).) Also, a
 rollback that names one of two releases with the same number stops forbidding the other if the rotation's export held neither
 it nor the one that it names. And a boat that is killed between saving a rotation and reverting leaves the withdrawn
 version's folder on disk, though it never runs it.

@@ -5,7 +5,7 @@ frame key than the fleet. It missed the next release, and shore saw only a boat 
 
 ## At the signer
 
-The plan was to alert, and to let the root mend the split. That alone leaves the boat without the next release until
+The plan was to alert, and to let the root [mend the split](434-crossing-between-branches.md). That alone leaves the boat without the next release until
 somebody acts. We looked for a way by which the boat could come back with no word from the root, and found none that is safe:
 
 | Option | What goes wrong |

@@ -27,5 +27,8 @@ would let the thief of a retired root key undo its rotation. An audit suggested 
 moves the doubt to the export, and would break the documented `revoke`. In the same way, once either copy has changed one label
 twice, its change looks like the other's successor.
 
+**Later.** The claim that the branches cannot merge [was wrong](../434-crossing-between-branches.md). The computer that signs now
+[prevents most splits, and shore alerts on the rest](../431-a-split-is-prevented-and-noticed.md).
+
 **Tests.** `what_an_old_copy_signs_is_refused_if_it_would_be_lost_or_undo_a_change` failed before the fix.
-`an_old_copy_splits_off_no_boat_that_has_missed_the_newer_amendment` is an expected failure.
+`a_split_fleet.rs` has the alert and the mend.

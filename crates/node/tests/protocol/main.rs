@@ -1,5 +1,6 @@
 //! One node, or a few on a bench.
 
+mod a_boat_crosses_only_on_the_roots_word;
 mod aboard;
 mod bench;
 mod meeting;
