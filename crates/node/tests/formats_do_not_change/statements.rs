@@ -278,3 +278,21 @@ fn a_summary_of_rollbacks() {
     };
     expect_vectors("summaries.txt", ["default", "sorter"].map(sign));
 }
+
+#[test]
+fn a_numbered_charter_and_what_mends_a_split() {
+    let fleet = delta::fleet();
+    let mut trust = fleet.trust.charter().sign_unique([7; 32], &fleet.root).unwrap();
+    let rollback = Rollback { track: TrackName::DEFAULT, version: Version(2), epoch: Epoch::FIRST };
+    let rollbacks = vec![rollback.sign(&fleet.rollout_key, &trust).unwrap().bytes.clone()];
+    let crossing = Crossing::new([RecordId(Hash([9; 32]))].into(), &trust, rollbacks);
+    let crossings = [crossing.sign(&fleet.root, &trust).unwrap()];
+    let carrier =
+        Crossing::carrier(&crossings, &roster(), member(0, "").key).sign(&fleet.root, &trust).unwrap();
+    assert!(trust.amend(&carrier));
+    let report = SplitReport::sign(BoatId(1), &Secret::from_seed([11; 32]), &trust);
+    expect_vectors(
+        "splits.txt",
+        [("charter", trust.bytes()), ("carrier", &carrier.bytes), ("report", &report)],
+    );
+}
