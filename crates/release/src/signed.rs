@@ -80,6 +80,7 @@ pub(crate) mod kind {
     pub const CHECKPOINT: u8 = 60;
     pub const ECHO: u8 = 61;
     pub const UNIQUE_CHARTER: u8 = 70;
+    pub const CROSSING: u8 = 71;
     pub const SPLIT_REPORT: u8 = 72;
 }
 

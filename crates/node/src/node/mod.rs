@@ -255,6 +255,7 @@ impl Node {
                 if let Some(record) = self.gossip.handle(cx, interface, ledgers, from, message) {
                     self.hear(record);
                 }
+                self.cross_if_ordered();
             }
         }
     }
