@@ -59,6 +59,7 @@ pub use commands::{Cli, to_stderr, warn};
 pub use config::Config;
 pub use control::{Call, Reply, Request, Unanswered, Unfinished, Who, wire};
 pub use daemon::lease::remaining as hold_remaining;
+pub use health_output::HealthOutput;
 pub use identity::Nameplate;
 pub use keys::Key;
 pub use probe::{Listener, Probe, ProbeKey};

@@ -1,19 +1,24 @@
 //! Training that diverges fills tensors with NaN or infinities, though frozen layers stay sound.
 
-use driftnet_release::ModelSource;
+use std::io;
 
-use crate::{Parsed, Tensor, float::Class, kind::Floats};
+use driftnet_release::{ModelSource, map_in_parallel};
+
+use crate::{
+    Parsed, Tensor,
+    float::{Class, Float},
+    kind::Floats,
+};
 
 const READ_SIZE: usize = 1 << 20;
 /// A layer of weights is larger than this.
-const MOST_BOUNDS: u64 = 64;
+pub(crate) const MOST_BOUNDS: u64 = 64;
 
 /// `tensors` are those of one file. What may be a constant counts only if that file has nothing sound.
 pub(crate) fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
     let (mut all, mut diverged) = (0, Vec::new());
-    for tensor in tensors.iter().filter(|tensor| !tensor.range.is_empty()) {
-        let Some(floats) = tensor.kind.floats else { continue };
-        let census = Census::of(model, tensor, floats)?;
+    for counted in censuses(model, tensors) {
+        let (tensor, census) = counted?;
         all += 1;
         diverged.extend(census.has_diverged().then_some((&tensor.name, census)));
     }
@@ -29,17 +34,27 @@ pub(crate) fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Par
     )
 }
 
+/// Each tensor of floats that is not empty, with its census.
+pub(crate) fn censuses<'a>(
+    model: &dyn ModelSource,
+    tensors: impl IntoIterator<Item = &'a Tensor>,
+) -> impl Iterator<Item = io::Result<(&'a Tensor, Census)>> {
+    let floats =
+        tensors.into_iter().filter(|it| !it.range.is_empty()).filter_map(|it| Some((it, it.kind.floats?)));
+    map_in_parallel(floats, |(tensor, floats)| Ok((tensor, Census::of(model, tensor, floats)?)))
+}
+
 /// How many of a tensor's floats are of each class.
 #[derive(Default)]
-struct Census {
-    numbers: u64,
-    nans: u64,
+pub(crate) struct Census {
+    pub numbers: u64,
+    pub nans: u64,
     /// The positive infinities, and the negative ones.
-    infinities: [u64; 2],
+    pub infinities: [u64; 2],
 }
 
 impl Census {
-    fn of(model: &dyn ModelSource, tensor: &Tensor, floats: Floats) -> Parsed<Self> {
+    fn of(model: &dyn ModelSource, tensor: &Tensor, floats: Floats) -> io::Result<Self> {
         let Floats { format, stride, offset, is_big_endian } = floats;
         let (mut census, mut varint, mut shift) = (Self::default(), 0, 0);
         let at_once = READ_SIZE / stride * stride;
@@ -54,6 +69,8 @@ impl Census {
                         (varint, shift) = (0, 0);
                     }
                 }
+            } else if are_surely_numbers(&bytes, floats) {
+                census.numbers += (bytes.len() / stride) as u64;
             } else {
                 let append = |pattern: u64, &byte| pattern << 8 | u64::from(byte);
                 for float in bytes.chunks_exact(stride).map(|it| it[offset..][..format.bytes()].iter()) {
@@ -85,4 +102,18 @@ impl Census {
     fn may_be_a_constant(&self) -> bool {
         matches!((self.nans, self.infinities), (1, [0, 0]) | (0, [0..=MOST_BOUNDS, _]))
     }
+}
+
+/// The usual case, in a loop that the compiler gives to the vector unit. It takes two floats of 16 bits at once.
+fn are_surely_numbers(bytes: &[u8], floats: Floats) -> bool {
+    let (high, low): (u32, u32) = match floats.format {
+        Float::F32 => (0x7f80_0000, 0x7f80_0000),
+        Float::BF16 => (0x7f80_0000, 0x7f80),
+        Float::F16 => (0x7c00_0000, 0x7c00),
+        _ => return false,
+    };
+    let (words, rest) = bytes.as_chunks();
+    let has_no_number = |word: u32| (word & high == high) | (word & low == low);
+    let is_plain = floats.stride == floats.format.bytes() && !floats.is_big_endian && rest.is_empty();
+    is_plain && !words.iter().fold(false, |any, &word| any | has_no_number(u32::from_le_bytes(word)))
 }

@@ -8,7 +8,8 @@ use driftnet_release::{ModelFile, ModelSource, places};
 use serde_json::Value;
 
 use crate::{
-    Parsed, Unknown, divergence::ensure_numbers, extension, file_beside, lengths::ensure_whole, parse,
+    Parsed, Unknown, divergence::ensure_numbers, extension, file_beside, format::HEAD_SIZE,
+    lengths::ensure_whole, parse,
 };
 
 /// The endings of files that hold weights, which are never empty and never a web page.
@@ -45,8 +46,6 @@ const ERROR_PAGES: [&str; 7] =
 /// The endings that browsers and model hubs give a file until its download is complete.
 const UNFINISHED: [&str; 3] = ["crdownload", "incomplete", "part"];
 
-/// Enough of a file's start to tell what it is.
-const HEAD_SIZE: u64 = 64;
 /// A list of shards has a line for each tensor, and so is never near this large.
 const MAX_INDEX_SIZE: u64 = 64 << 20;
 
@@ -69,8 +68,7 @@ pub fn inspect(model: &dyn ModelSource) -> Vec<Defect> {
 
 fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<()> {
     let head = model.read(place.start..place.end.min(place.start + HEAD_SIZE))?;
-    let (holds_weights, text) =
-        (WEIGHTS.contains(&extension(path).as_str()), head.trim_ascii_start().to_ascii_lowercase());
+    let (holds_weights, text) = (is_named_like_weights(path), head.trim_ascii_start().to_ascii_lowercase());
     if text.starts_with(b"version https://git-lfs.") {
         return Err("it is a Git LFS pointer, and not the file itself; run `git lfs pull`".into());
     }
@@ -83,20 +81,32 @@ fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Pars
     if holds_weights && head.is_empty() {
         return Err("it is empty".into());
     }
-    if holds_weights && ERROR_PAGES.iter().any(|start| text.starts_with(start.as_bytes())) {
+    if holds_weights && is_an_error_page(&head) {
         return Err("it is a web page, as a failed download leaves".into());
     }
     ensure_whole(model, place, &head)?;
     if path.ends_with(".index.json") && place.end - place.start <= MAX_INDEX_SIZE {
         ensure_listed_shards(model, path, place)?;
     }
-    if holds_weights || path.contains(".data-") {
+    if holds_weights {
         ensure_next_shard(model, path)?;
     }
     match parse(model, path, place) {
         Err(error) if error.is::<Unknown>() => Ok(()),
         contents => ensure_numbers(model, &contents?.tensors),
     }
+}
+
+/// TensorFlow calls its own `variables.data-00000-of-00001`.
+pub(crate) fn is_named_like_weights(path: &str) -> bool {
+    let ending = extension(path);
+    WEIGHTS.contains(&ending.as_str()) || ending.starts_with("data-") && ending.contains("-of-")
+}
+
+pub(crate) fn is_an_error_page(head: &[u8]) -> bool {
+    let text =
+        head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head).trim_ascii_start().to_ascii_lowercase();
+    ERROR_PAGES.iter().any(|start| text.starts_with(start.as_bytes()))
 }
 
 /// The index of a sharded checkpoint maps each tensor to the file that holds it.

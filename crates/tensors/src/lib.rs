@@ -1,12 +1,15 @@
-//! Reads the formats that models come in. Only the publisher does this, for three purposes:
+//! Reads the formats that models come in. Only the publisher does this, for four purposes:
 //!
 //! - [`inspect()`] finds files that are broken, before they are signed.
+//! - [`doubts()`] finds files that look ruined, above all beside their base.
 //! - [`hints()`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
 //! - [`pairs`] and [`Note`] give `fit` the tensors to work on, and a place for what it has to say.
 
 mod divergence;
+mod doubts;
 mod edited;
 mod float;
+mod format;
 mod gguf;
 mod grids;
 mod hints;
@@ -17,10 +20,12 @@ mod likeness;
 mod note;
 mod npy;
 mod onnx;
+mod openvino;
 mod pairing;
 mod reader;
 mod safetensors;
 mod tensor;
+mod tensorflow;
 mod tflite;
 mod torch;
 
@@ -34,6 +39,8 @@ use std::{
 
 use driftnet_release::{ModelSource, places};
 
+use crate::format::Format;
+pub use doubts::doubts;
 pub use edited::{Edit, Edited};
 pub use grids::{MIN_FITTED, may_be_rounded};
 pub use hints::{Pair, hints, pairs};
@@ -42,7 +49,7 @@ pub use note::{FactorText, Note, hash_of_weights};
 pub use reader::FileReader;
 pub use tensor::Tensor;
 
-/// A file that is named like a format we know, but is not one.
+/// A file that is named like a format we know, or begins like one, but is not one.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the tensors in {path:?} cannot be read ({reason}), so the delta may be larger than it need be")]
 pub struct Unparsed {
@@ -76,7 +83,7 @@ struct Found {
     unparsed: Vec<Unparsed>,
 }
 
-/// The files of a model that are named like a known format, and cannot be read as one.
+/// The files of a model that seem to be of a known format, and cannot be read as one.
 pub fn unparsed(model: &dyn ModelSource) -> Vec<Unparsed> {
     find(model).unparsed
 }
@@ -136,15 +143,18 @@ fn parse_all(model: &dyn ModelSource) -> Found {
     found
 }
 
-/// A file that is not named like a known format has no tensors.
+/// A file of no known format has no tensors.
 fn parse(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<Contents> {
-    let tensors = match extension(path).as_str() {
-        "onnx" => return onnx::contents(model, path, place),
-        "safetensors" => return safetensors::contents(model, place),
-        "gguf" => gguf::tensors(model, place)?,
-        "npy" => npy::tensors(model, place)?,
-        "bin" | "ckpt" | "pt" | "pt2" | "pth" | "tar" => torch::tensors(model, place)?,
-        _ => Vec::new(),
+    let format = Format::promised_by(path).map_or_else(|| Format::of(model, place), |it| Ok(Some(it)))?;
+    let tensors = match format {
+        Some(Format::Onnx) => return onnx::contents(model, path, place),
+        Some(Format::Safetensors) => return safetensors::contents(model, place),
+        Some(Format::Gguf) => gguf::tensors(model, place)?,
+        Some(Format::Npy) => npy::tensors(model, place)?,
+        Some(Format::Zip | Format::OldTorch) => torch::tensors(model, place)?,
+        Some(Format::OpenVino) => openvino::tensors(model, path, place)?,
+        None if path.ends_with(".index") => tensorflow::tensors(model, path, place)?,
+        Some(Format::Tflite | Format::Hdf5 | Format::Gzip) | None => Vec::new(),
     };
     Ok(Contents { tensors, note: None })
 }

@@ -6,6 +6,9 @@ use driftnet_release::ModelSource;
 
 use crate::{Parsed, Tensor, float::Float, kind::Kind};
 
+/// The file gives its array no name.
+pub(super) const NAME: &str = "array";
+
 /// NumPy reads no longer header unless it is told to.
 const MAX_HEADER_SIZE: u64 = 10_000;
 
@@ -23,7 +26,7 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
     }
     let header = String::from_utf8_lossy(&head[start as usize..head.len().min(data as usize)]);
     let Some((kind, bytes, shape)) = layout(&header) else { return Ok(Vec::new()) };
-    Ok(vec![Tensor::new("array", kind, shape, file, data..data.saturating_add(bytes))?])
+    Ok(vec![Tensor::new(NAME, kind, shape, file, data..data.saturating_add(bytes))?])
 }
 
 /// The array's kind, its bytes, and its axes in the order in which they are stored.

@@ -74,7 +74,7 @@ fn layout(tensor: &Tensor) -> impl Ord + use<> {
     (tensor.kind.width, tensor.count(), tensor.varints.is_some())
 }
 
-fn queues<K: Ord>(keys: impl Iterator<Item = (usize, K)>) -> BTreeMap<K, VecDeque<usize>> {
+pub(crate) fn queues<K: Ord>(keys: impl Iterator<Item = (usize, K)>) -> BTreeMap<K, VecDeque<usize>> {
     let mut queues = BTreeMap::<K, VecDeque<usize>>::new();
     keys.for_each(|(number, key)| queues.entry(key).or_default().push_back(number));
     queues

@@ -12,7 +12,7 @@ use crate::{Contents, Edit, Parsed, Tensor, float::Float, kind::Kind, note};
 const PREFIX_SIZE: u64 = 8;
 
 /// The format's own limit.
-const MAX_HEADER_SIZE: u64 = 100_000_000;
+pub(super) const MAX_HEADER_SIZE: u64 = 100_000_000;
 
 /// The text of the header, and the place of the data.
 fn split(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<(Bytes, Range<u64>)> {

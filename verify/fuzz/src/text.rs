@@ -1,4 +1,5 @@
-//! The files that people edit or carry: keys, the config and the nameplate. And the daemon's note of a hold.
+//! The files that people edit or carry: keys, the config and the nameplate. And the daemon's note of a hold, and what
+//! `health` prints.
 
 use std::{fs, time::Duration};
 
@@ -12,6 +13,7 @@ pub fn run(input: &[u8]) {
     let _ = (Secret::<role::Root>::from_text(&text), FrameKey::from_text(&text));
     let _ = (driftnet_signer::read_public_key(input), driftnet_signer::read_signature(input));
     let _ = driftnet::Key::<role::Root>::from_text(&text, ".".as_ref());
+    driftnet::HealthOutput::parse(&text).complaint([]);
     let folder = tempfile::tempdir().unwrap();
     let [file, ..] = ["driftnet.toml", "boat.toml", "hold"].map(|name| {
         fs::write(folder.path().join(name), input).unwrap();
@@ -34,7 +36,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let outside =
         format!("public = '{public}'\nsigner = 'pkcs11:token=a%20b;id=%01?pin-source=pin'\nlimit = '5s'");
     let json = serde_json::json!({ "crv": "Ed25519", "x": public }).to_string();
-    [outside, json, FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
+    let health = "INFO ready\nscore: 0,2, gpu: 97%\n{\"loss\": NaN}".into();
+    [health, outside, json, FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
         .map(String::into_bytes)
         .into()
 }

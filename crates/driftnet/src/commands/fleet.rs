@@ -55,12 +55,14 @@ pub struct NewFleet {
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
+    parts: super::model_parts::Parts,
+    #[command(flatten)]
     keys: NewKeys,
 }
 
 impl NewFleet {
     pub fn run(self, format: Format) -> Result<()> {
-        let model = NewModel::open(&self.model)?;
+        let model = NewModel::open(&self.model, &self.parts)?;
         model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
         let (folder, used) = (DraftFolder::new(&self.fleet)?, &mut UsedKeys::default());

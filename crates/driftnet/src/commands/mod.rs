@@ -18,6 +18,7 @@ mod introduced;
 mod label;
 mod last_published;
 pub(crate) mod logs;
+mod model_parts;
 mod new_delta;
 mod new_model;
 mod new_track;

@@ -7,20 +7,23 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_release::{Index, Model, ModelFile, ModelSource, TrackName};
+use driftnet_release::{Index, MemoryModel, Model, ModelFile, ModelSource, TrackName};
 use driftnet_store::ModelFiles;
 
 use super::{
-    clutter::is_clutter,
-    list, open_model, own_release, review,
+    clutter::Clutter,
+    list,
+    model_parts::{self, LeftOut, Parts},
+    own_release,
+    review::{self, Listing},
     terminal::{busy, shown},
 };
 use crate::{own_tracks, secrets, warn};
 
 pub struct NewModel {
     pub files: ModelFiles,
-    /// The files and folders that were passed over as clutter.
-    pub left_out: Vec<String>,
+    pub left_out: LeftOut,
+    parts: Parts,
     path: PathBuf,
     stamps: Vec<FileStamp>,
 }
@@ -36,11 +39,11 @@ struct FileStamp {
 
 impl NewModel {
     /// Refuses what no `--yes` could make right: a model past the limits, or one that holds a key.
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, parts: &Parts) -> Result<Self> {
         let cannot_read = || format!("cannot read {}", path.display());
-        let (files, left_out) = open_without_clutter(path)?;
+        let (files, left_out) = parts.open(path)?;
         if !left_out.is_empty() {
-            let names = list(left_out.iter().map(|name| shown(name)));
+            let names = list(left_out.keys().map(|name| shown(name)));
             warn(format_args!("Left out, as no part of the model: {names}."));
         }
         Index::len_for(files.files()).with_context(|| format!("cannot use {}", path.display()))?;
@@ -63,21 +66,54 @@ impl NewModel {
                 path.display()
             );
         }
-        Ok(Self { files, left_out, path: path.to_owned(), stamps })
+        Ok(Self { files, left_out, parts: parts.clone(), path: path.to_owned(), stamps })
     }
 
-    /// Warns of each file that is visibly broken. If there is one and `must_ask`, a person must agree to go on.
+    /// Warns of whatever looks wrong with a first model. If there is any and `must_ask`, a person must agree to go on.
     pub fn inspect(&self, must_ask: bool) -> Result<()> {
-        let defects = busy("Inspecting", || driftnet_tensors::inspect(&self.files));
-        review::raise(defects.iter().map(|defect| format!("{defect}.")), must_ask)
+        let mut concerns = self.defects();
+        if concerns.is_empty() {
+            concerns = busy("Inspecting", || driftnet_tensors::doubts(&MemoryModel::blank(), &self.files))?;
+        }
+        review::raise(self.questions().chain(concerns), must_ask)
     }
 
-    /// Inspects a release on any track, which may be a release of Driftnet's own program or config.
+    /// Inspects a release on any track, which may be a release of Driftnet's own program or config. What takes its base
+    /// to see is left for later.
     pub fn inspect_for(&self, track: TrackName, must_ask: bool) -> Result<()> {
-        match own_tracks::kind_of(track) {
-            Some(kind) => review::raise(own_release::concerns(kind, &self.files)?, must_ask),
-            None => self.inspect(must_ask),
-        }
+        let concerns = match own_tracks::kind_of(track) {
+            Some(kind) => own_release::concerns(kind, &self.files)?,
+            None => self.defects(),
+        };
+        review::raise(self.questions().chain(concerns), must_ask)
+    }
+
+    fn defects(&self) -> Vec<String> {
+        let defects = busy("Inspecting", || driftnet_tensors::inspect(&self.files));
+        defects.iter().map(|defect| format!("{defect}.")).collect()
+    }
+
+    /// About the files that were left out, and may be part of the model.
+    pub fn questions(&self) -> impl Iterator<Item = String> {
+        model_parts::questions(&self.left_out)
+    }
+
+    /// If nothing differs from the base, the change may lie in what was left out.
+    pub fn lost_change(&self, listing: &Listing) -> Option<String> {
+        let private = self.left_out.iter().filter(|(_, why)| **why == Some(Clutter::Private));
+        let names = Vec::from_iter(private.map(|(path, _)| shown(path)));
+        (listing.has_no_change() && !names.is_empty()).then(|| {
+            format!(
+                "No file differs from the base. If the change is in {}, name that with --include, or else with --exclude.",
+                list(names)
+            )
+        })
+    }
+
+    /// Where a file really lies, if a link has brought it from outside the model's folder.
+    pub fn origin_of(&self, file: &str) -> Option<PathBuf> {
+        let (folder, origin) = (self.path.canonicalize().ok()?, self.path.join(file).canonicalize().ok()?);
+        (!origin.starts_with(folder)).then_some(origin)
     }
 
     /// Whether this is that very model.
@@ -89,7 +125,7 @@ impl NewModel {
     pub fn ensure_unchanged(&self, read: Model) -> Result<()> {
         // A write through a memory map may leave no stamp, and a bad reading leaves none.
         let is_same = || {
-            let now = ModelFiles::open_only(&self.path, |path| !is_clutter(path))?;
+            let now = self.parts.files(&self.path)?;
             anyhow::Ok(
                 Index::in_parallel(&now)?.model() == read && stamps(&self.path, now.files())? == self.stamps,
             )
@@ -101,24 +137,6 @@ impl NewModel {
         );
         Ok(())
     }
-}
-
-/// The user's own copy of a released model. Clutter is passed over, unless the release has it too.
-pub fn open_copy(path: &Path, released: Model) -> Result<ModelFiles> {
-    let tidy = open_without_clutter(path)?.0.expecting(released);
-    if tidy.resembles(released) { Ok(tidy) } else { Ok(open_model(path)?.expecting(released)) }
-}
-
-pub fn open_without_clutter(path: &Path) -> Result<(ModelFiles, Vec<String>)> {
-    let mut left_out = Vec::new();
-    let keep = |path: &str| {
-        left_out.extend(is_clutter(path).then(|| path.to_owned()));
-        !is_clutter(path)
-    };
-    let files = ModelFiles::open_only(path, keep).with_context(|| format!("cannot read {}", path.display()));
-    let files = if path.exists() { files } else { files.context("name the model's file or folder") }?;
-    left_out.sort();
-    Ok((files, left_out))
 }
 
 fn stamps(model: &Path, files: &[ModelFile]) -> io::Result<Vec<FileStamp>> {

@@ -52,6 +52,8 @@ pub struct NewTrack {
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
+    parts: super::model_parts::Parts,
+    #[command(flatten)]
     outside: NewReleaseKey,
 }
 
@@ -60,7 +62,7 @@ impl NewTrack {
         let (track, boats, mut fleet) = (self.name, Selection::from(self.boats), Fleet::open(&self.fleet)?);
         let (is_own, scratch) = (own_tracks::kind_of(track).is_some(), tempfile::tempdir()?);
         let is_empty = self.model.is_none() && !is_own;
-        let model = NewModel::open(&first_version(track, self.model, scratch.path())?)?;
+        let model = NewModel::open(&first_version(track, self.model, scratch.path())?, &self.parts)?;
         if let Some(founding) = fleet.trust().founding(track)
             && founding.boats == boats
             && founding.delta.is_some()

@@ -20,8 +20,9 @@ use super::{
     carry::{self, Destination},
     introduced::{LargeFile, PublishedFiles},
     last_published::LastPublished,
+    model_parts::Parts,
     new_delta::NewDelta,
-    new_model::{NewModel, open_copy},
+    new_model::NewModel,
     restored::caught_up,
     review::{self, Listing},
     terminal::busy,
@@ -42,7 +43,7 @@ pub struct Publish {
     /// A line on what has changed. It is signed too
     #[arg(long, value_name = "TEXT")]
     note: Option<String>,
-    /// Do not ask about a model that looks broken, bytes that were rolled back, a missing file, or a version far ahead
+    /// Do not ask about a model that looks broken, bytes that were rolled back, a file that is missing or left out, or a version far ahead
     #[arg(long)]
     yes: bool,
     /// The version to send the differences from [default: the newest that is not rolled back]
@@ -60,6 +61,8 @@ pub struct Publish {
     /// Your own copy of the base version's model [default: the station's]
     #[arg(long, value_name = "PATH")]
     base_model: Option<PathBuf>,
+    #[command(flatten)]
+    parts: Parts,
     #[command(flatten)]
     station: ClientArgs,
     #[command(flatten)]
@@ -83,6 +86,8 @@ struct Packed<'a> {
     new: NewDelta,
     files: Listing,
     large_files: Vec<LargeFile>,
+    /// A sentence for each file that looks ruined beside the base's.
+    doubts: Vec<String>,
     _download: Option<TempDir>,
 }
 
@@ -92,7 +97,7 @@ impl Publish {
         let description = Description { label, note };
         description.validate().context("boats would refuse this release")?;
         let past = self.past()?;
-        let model = NewModel::open(&self.model)?;
+        let model = NewModel::open(&self.model, &self.parts)?;
         let preview = match self.earlier_release_of(&model, &past.ledger)? {
             Some(earlier) => self.repeat(earlier, model, &description, &past)?,
             None => self.make(model, description, &past)?,
@@ -167,6 +172,7 @@ impl Publish {
         preview.forecast.warn_if_slow();
         super::fit::warn_if_unfitted(&model.files, delta.len, base, &packed.base_model, ledger);
         let mut concerns = review::concerns(ledger, &withdrawn, version, digest, &packed.files);
+        concerns.extend(packed.doubts.iter().cloned().chain(model.lost_change(&packed.files)));
         let introduced = published.introduced(ledger, base, &packed.large_files);
         concerns.extend(introduced.iter().filter_map(|(_, concern)| concern.clone()));
         if key.is_some() {
@@ -204,6 +210,7 @@ impl Publish {
         past: &Past,
     ) -> Result<Preview> {
         let (Past { station, ledger, .. }, version) = (past, release.version);
+        review::raise(model.questions(), !self.yes)?;
         let lost = || {
             format!(
                 "shore lacks version {version}, which cannot be made again; publish with a higher --version"
@@ -241,15 +248,17 @@ impl Publish {
         cut: impl FnOnce(u64) -> Cut,
     ) -> Result<Packed<'a>> {
         let (base_model, _download) = match &self.base_model {
-            Some(path) => (open_copy(path, base.model)?, None),
+            Some(path) => (self.parts.open_copy(path, base.model)?, None),
             None => from_shore(station, base)?,
         };
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
+        let is_model = crate::own_tracks::kind_of(base.track()).is_none();
         let compare = || {
             anyhow::Ok((
-                Listing::new(&base_model, &model.files)?,
+                Listing::new(&base_model, &model.files, |path| model.origin_of(path))?,
                 LargeFile::find(&base_model, &model.files)?,
+                if is_model { driftnet_tensors::doubts(&base_model, &model.files)? } else { Vec::new() },
             ))
         };
         let (new, compared) = join(|| NewDelta::pack(base, &base_model, &model.files, &hints, cut), compare);
@@ -258,10 +267,10 @@ impl Publish {
             .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
             .with_context(|| format!("cannot make a delta from version {}", base.version))
             .map_err(unread)?;
-        let (files, large_files) =
+        let (files, large_files, doubts) =
             compared.context("cannot compare the model with its base").map_err(unread)?;
         model.ensure_unchanged(new.outline.model)?;
-        Ok(Packed { base, base_model, new, files, large_files, _download })
+        Ok(Packed { base, base_model, new, files, large_files, doubts, _download })
     }
 
     /// Builds the release as a boat will, and then sends it.
@@ -314,7 +323,7 @@ impl Preview {
             forecast,
             description: manifest.description.clone(),
             files: files.clone(),
-            left_out: model.left_out.clone(),
+            left_out: model.left_out.keys().cloned().collect(),
             digest: manifest.model.index.to_string(),
             already_published: false,
         }

@@ -5,6 +5,7 @@ use std::{
     fmt,
     io::{self, IsTerminal, Write},
     ops::Range,
+    path::PathBuf,
 };
 
 use anyhow::{Result, bail, ensure};
@@ -20,7 +21,7 @@ use super::{
 
 /// Versions only rise, so a mistyped one cannot be taken back.
 const LONGEST_STEP: u32 = 100;
-/// The text lists this many files and counts the rest, and `--json` lists them all.
+/// The text lists this many files, and each new one from outside the folder. `--json` lists them all.
 const FILES_SHOWN: usize = 20;
 
 /// Each file of the model and of its base, the changed ones first.
@@ -32,6 +33,9 @@ struct Line {
     path: String,
     bytes: u64,
     change: Change,
+    /// Where it really lies, if that is outside the model's folder.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -44,8 +48,17 @@ enum Change {
 }
 
 impl Listing {
-    pub fn new(base: &impl ModelSource, model: &impl ModelSource) -> io::Result<Self> {
-        let line = |file: &ModelFile, change| Line { path: file.path.clone(), bytes: file.len, change };
+    pub fn new(
+        base: &impl ModelSource,
+        model: &impl ModelSource,
+        origin_of: impl Fn(&str) -> Option<PathBuf>,
+    ) -> io::Result<Self> {
+        let line = |file: &ModelFile, change| Line {
+            path: file.path.clone(),
+            bytes: file.len,
+            change,
+            from: origin_of(&file.path).map(|it| it.to_string_lossy().into()),
+        };
         let mut earlier: BTreeMap<_, _> = places(base.files()).map(|place| (&place.0.path, place)).collect();
         let mut lines = Vec::new();
         for (file, range) in places(model.files()) {
@@ -59,8 +72,13 @@ impl Listing {
         let is_blank = base.files() == MemoryModel::blank().files;
         earlier.retain(|path, _| !is_blank && *path != crate::own_tracks::PLACEHOLDER);
         lines.extend(earlier.into_values().map(|(file, _)| line(file, Change::Missing)));
-        lines.sort_by_key(|line| line.change);
+        lines.sort_by_key(|line| (line.change, line.from.is_none()));
         Ok(Self(lines))
+    }
+
+    /// A folder that holds only clutter arrives empty, and is no change.
+    pub fn has_no_change(&self) -> bool {
+        self.0.iter().all(|line| line.change == Change::Same || line.path.ends_with('/'))
     }
 }
 
@@ -81,16 +99,21 @@ fn are_equal(
 
 impl fmt::Display for Listing {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        for Line { path, bytes, change } in self.0.iter().take(FILES_SHOWN) {
+        let is_shown = |(place, line): &(usize, &Line)| {
+            *place < FILES_SHOWN || line.change == Change::New && line.from.is_some()
+        };
+        let lines = Vec::from_iter(self.0.iter().enumerate().filter(is_shown));
+        for (_, Line { path, bytes, change, from }) in &lines {
             let change = match change {
                 Change::Missing => "missing",
                 Change::New => "new",
                 Change::Changed => "changed",
                 Change::Same => "same",
             };
-            writeln!(f, "  {change:7}  {:>9}  {}", ByteSize(*bytes).display().si(), shown(path))?;
+            let from = from.as_ref().map(|from| format!(", from {}", shown(from))).unwrap_or_default();
+            writeln!(f, "  {change:7}  {:>9}  {}{from}", ByteSize(*bytes).display().si(), shown(path))?;
         }
-        match self.0.len().saturating_sub(FILES_SHOWN) {
+        match self.0.len() - lines.len() {
             0 => Ok(()),
             more => writeln!(f, "  and {more} more files"),
         }

@@ -1,4 +1,4 @@
-//! Finds private keys in a model by their content, whatever the file is called and wherever in it they lie.
+//! Finds private keys and tokens in a model by their content, whatever the file is called and wherever in it they lie.
 //!
 //! The search guards against a slip, such as publishing the folder that holds the keys. It looks inside archives,
 //! compressed files and base64, but cannot see into encrypted files.
@@ -7,6 +7,7 @@ mod der;
 mod encoded;
 mod packed;
 mod pgp;
+mod tokens;
 
 use std::io;
 
@@ -80,10 +81,11 @@ fn find_in(bytes: &[u8]) -> Option<&'static str> {
         .or_else(|| encoded::find(bytes, find_in))
 }
 
-/// Windows saves text so. In either byte order, a zero stands between the letters of a mark.
+/// Windows saves text so. In either byte order, a zero stands between its letters.
 fn find_in_utf16(bytes: &[u8]) -> Option<&'static str> {
-    let wide = |kind: &Pattern| Vec::from_iter(kind.mark.bytes().flat_map(|byte| [0, byte]).skip(1));
-    PATTERNS.iter().find_map(|kind| memmem::find(bytes, &wide(kind)))?;
+    let is_letter = |pair: &[u8; 2]| matches!(pair, [0, b'\t'..=b'~'] | [b'\t'..=b'~', 0]);
+    // Any secret is long enough to fill one such piece.
+    bytes.as_chunks::<32>().0.iter().find(|piece| piece.as_chunks().0.iter().all(is_letter))?;
     find_in_text(&Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0)))
 }
 
@@ -92,7 +94,7 @@ fn find_in_text(bytes: &[u8]) -> Option<&'static str> {
         let after = |at: usize| &bytes[at + kind.mark.len()..bytes.len().min(at + OVERLAP as usize)];
         memmem::find_iter(bytes, kind.mark).map(after).any(kind.confirm)
     };
-    PATTERNS.iter().find(is_here).map(|kind| kind.name)
+    PATTERNS.iter().find(is_here).map(|kind| kind.name).or_else(|| tokens::find(bytes))
 }
 
 /// `ROLE-key HEX`, for any role.

@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     orphans::adopt_orphans,
     processes::{Brand, kill_supervisors, kill_tagged},
-    serve::Supervise,
+    serve::{MOST_PRINTED, Supervise},
 };
 use crate::config::CommandLine;
 

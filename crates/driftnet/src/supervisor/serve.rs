@@ -37,8 +37,8 @@ use super::{
 
 /// The tag comes under another name, so that a search for the command's processes does not kill their supervisor.
 pub const TAG_TO_GIVE: &str = "DRIFTNET_SUPERVISE";
-/// Of what a command prints, only so many of the last bytes are kept.
-const TAIL: usize = 4096;
+/// Of what a command prints, only so many of the last bytes are kept. A report on each of 1,000 classes fits.
+pub const MOST_PRINTED: usize = 256 << 10;
 /// What a pipe can hold, at most.
 const PIPE: u64 = 1 << 20;
 
@@ -203,7 +203,7 @@ impl Watch {
         if output.take(PIPE).read_to_end(&mut self.printed).is_ok_and(|read| (read as u64) < PIPE) {
             self.output = None;
         }
-        self.printed.drain(..self.printed.len().saturating_sub(TAIL));
+        self.printed.drain(..self.printed.len().saturating_sub(MOST_PRINTED));
     }
 }
 

@@ -250,10 +250,20 @@ fn what_health_prints_cannot_steer_the_terminal() {
     harbour.configure(
         "auk",
         r#"[detector]
-        health = "printf '\\033[32m0.93'""#,
+        health = "printf '\\033]0;0.93'""#,
     );
     let said = String::from_utf8(harbour.run("doctor --no-radio --config auk/driftnet.toml").stdout).unwrap();
-    assert!(said.contains(r"\u{1b}[32m0.93") && !said.contains('\x1b'), "{said:?}");
+    assert!(said.contains(r"\u{1b}]0;0.93") && !said.contains('\x1b'), "{said:?}");
+}
+
+#[test]
+fn a_long_report_of_health_is_read_whole() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nhealth = 'cat report'");
+    let classes = String::from_iter((0..1000).map(|class| format!(r#", "recall_of_class_{class}": 0.91"#)));
+    fs::write(harbour.path("auk/report"), format!(r#"{{"score": 93{classes}}}"#)).unwrap();
+    let said = String::from_utf8(harbour.run("doctor --no-radio --config auk/driftnet.toml").stdout).unwrap();
+    assert!(said.contains("score is not from 0 to 1"), "{said}");
 }
 
 #[test]

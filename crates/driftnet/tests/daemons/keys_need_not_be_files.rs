@@ -67,6 +67,16 @@ fn a_fleet_with_every_key_on_a_token_releases_recalls_and_is_restored() {
 }
 
 #[test]
+fn a_key_that_wants_its_pin_for_each_signature_signs() {
+    let mut harbour = Harbour::empty(&["auk"]);
+    harbour.make_token(&[]);
+    harbour.make_guarded_key("root");
+    harbour.write_model(1);
+    harbour.ok(&format!("new-fleet fleet --model model1 --root-signer {}", harbour.uri("root")));
+    harbour.ok("enrol --fleet fleet --out . auk");
+}
+
+#[test]
 fn keys_in_files_are_rotated_to_outside_ones() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.make_token(&["release", "rollout"]);

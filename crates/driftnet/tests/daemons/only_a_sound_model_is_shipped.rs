@@ -62,6 +62,59 @@ fn clutter_stays_ashore_and_empty_folders_and_links_arrive() {
 }
 
 #[test]
+fn weights_that_look_ruined_beside_their_base_need_yes() {
+    let harbour = with_model_2();
+    let head = fs::read(harbour.path("model2/weights/head")).unwrap();
+    let unfinished = [&head[..50_000], &vec![0; head.len() - 50_000]].concat();
+    for (bytes, word) in [(&[][..], "empty"), (b"Forbidden", "text"), (&unfinished, "zeros")] {
+        fs::write(harbour.path("model2/weights/head"), bytes).unwrap();
+        harbour.refused(&publish(2), &["weights/head", word, "--yes"]);
+    }
+    harbour.ok(&format!("{} --yes", publish(2)));
+}
+
+#[test]
+fn what_may_be_part_of_the_model_is_left_out_only_if_the_publisher_says_so() {
+    let harbour = with_model_2();
+    fs::create_dir_all(harbour.path("model2/.cache/engines")).unwrap();
+    for file in ["model2/thresholds.env", "model2/.cache/engines/orin", "model2/.cache/log", ".env", "labels"]
+    {
+        fs::write(harbour.path(file), file).unwrap();
+    }
+    symlink("../.env", harbour.path("model2/settings")).unwrap();
+    symlink("../labels", harbour.path("model2/labels")).unwrap();
+    for command in [&publish(2), "new-fleet other --model model2"] {
+        harbour.refused(command, &["thresholds.env", "settings is a link to", "--include", "--exclude"]);
+    }
+    harbour.refused("fit model2 --base-model model1 --budget 1MB --out fitted", &["settings", "--include"]);
+    harbour.refused(&format!("{} --include treshold.env", publish(2)), &["treshold.env, which is not in"]);
+
+    let options = "--include model2/thresholds.env --include ./.cache/engines/orin --exclude settings";
+    assert!(harbour.warnings(&format!("{} {options}", publish(2))).contains("  labels, from /"));
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
+    let has = ["thresholds.env", ".cache/engines/orin", "labels", ".cache/log", "settings"]
+        .map(|file| harbour.path("auk/data/current").join(file).exists());
+    assert_eq!(has, [true, true, true, false, false]);
+
+    // A repeat is no error, unless it has a new file that would be passed over.
+    assert!(harbour.ok(&format!("{} {options}", publish(2))).contains("already published"));
+    harbour
+        .ok(&format!("publish model2 {options} --dry-run --base-model model2 --config shore/driftnet.toml"));
+    fs::write(harbour.path("model2/night.env"), "1").unwrap();
+    harbour.refused(&format!("{} {options}", publish(2)), &["night.env"]);
+}
+
+#[test]
+fn a_release_is_not_signed_without_its_only_change() {
+    let harbour = Harbour::running(&["auk"]);
+    fs::write(harbour.path("model1/.env"), "MIN_CONFIDENCE=0.35").unwrap();
+    let again = publish(2).replace("model2", "model1");
+    harbour.refused(&again, &["No file differs", ".env", "--include"]);
+    harbour.ok(&format!("{again} --include .env"));
+}
+
+#[test]
 fn a_refusal_names_its_cause_and_a_name_is_only_text() {
     let harbour = with_model_2();
     let odd = harbour.path("model2").join(OsStr::from_bytes(b"b\xf8ye"));

@@ -32,6 +32,14 @@ impl Harbour {
         }
     }
 
+    /// Adds a key that wants the PIN again for each signature.
+    pub fn make_guarded_key(&self, label: &str) {
+        self.tool(&format!(
+            "pkcs11-tool --module {MODULE} --login --pin {PIN} --keypairgen --key-type EC:edwards25519 \
+             --label {label} --always-auth"
+        ));
+    }
+
     /// The URI of a key on the token, with no PIN.
     pub fn bare_uri(&self, label: &str) -> String {
         format!("pkcs11:token=fleet;object={label}?module-path={MODULE}")

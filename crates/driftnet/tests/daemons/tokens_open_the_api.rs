@@ -245,6 +245,23 @@ fn a_backup_from_elsewhere_has_no_key_and_restores_once_the_keys_are_added() {
 }
 
 #[test]
+fn a_backup_from_elsewhere_has_no_secret_of_the_routes_for_alerts_and_says_so() {
+    let mut harbour = Harbour::with_api(&["auk"]);
+    harbour.stop("shore", Signal::TERM);
+    let routes = "[notify]\nwebhook = 'http://127.0.0.1:9/unguessable'\ncommand = 'true unguessable'\n";
+    fs::write(harbour.path("shore/driftnet.toml"), harbour.read("shore/driftnet.toml") + "\n" + routes)
+        .unwrap();
+    harbour.start("shore");
+    harbour.holder("ana", "admin").ok("backup copy");
+    let found = Command::new("grep").args(["-rq", "unguessable"]).arg(harbour.path("copy")).status();
+    assert_eq!(found.unwrap().code(), Some(1));
+    assert!(harbour.read("copy/README").contains("[notify]"));
+
+    harbour.copy("shore/identity", "copy");
+    assert!(harbour.warnings("restore copy --out restored").contains("nobody will be woken"));
+}
+
+#[test]
 fn a_restore_brings_back_no_token_that_was_revoked_after_the_backup() {
     let mut harbour = Harbour::with_api(&["auk"]);
     let (kept, leaked) = (harbour.holder("kept", "view"), harbour.holder("leaked", "admin"));

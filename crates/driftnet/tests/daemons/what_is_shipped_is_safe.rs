@@ -26,6 +26,13 @@ fn the_triton_recipe_starts_with_no_model() {
     assert!(start.contains("--model-control-mode=explicit") && !start.contains("--load-model"), "{start}");
 }
 
+/// systemd would otherwise stop the daemon, and so reload a sound detector, each time that a `check` is too large.
+#[test]
+fn a_command_that_runs_out_of_memory_does_not_stop_its_unit() {
+    let settings = include_str!("../../../../packaging/systemd/driftnet-.service.d/10-sandbox.conf");
+    assert!(settings.lines().any(|line| line == "OOMPolicy=continue"));
+}
+
 /// An operator who upgrades a fleet tells the boats apart by this number.
 #[test]
 fn the_program_does_not_call_itself_by_an_earlier_releases_number() {

@@ -2,6 +2,7 @@
 //!
 //! A module is a vendor's code, which can hang or crash. So call this only from a process that can be killed.
 
+mod single_part;
 mod uri;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -15,6 +16,7 @@ use cryptoki::{
     object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle},
     session::{Session, UserType},
     slot::Slot,
+    types::AuthPin,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +36,7 @@ pub enum PinError {
 pub struct Token<'a> {
     uri: &'a Uri,
     session: Session,
+    pin: Option<AuthPin>,
 }
 
 impl<'a> Token<'a> {
@@ -51,16 +54,24 @@ impl<'a> Token<'a> {
         if pin.is_none() && about.login_required() && !about.protected_authentication_path() {
             bail!(PinError::Missing);
         }
+        let pin = pin.map(AuthPin::from);
         if pin.is_some() || about.login_required() {
-            session.login(UserType::User, pin.map(Into::into).as_ref()).map_err(brief)?;
+            session.login(UserType::User, pin.as_ref()).map_err(brief)?;
         }
-        Ok(Self { uri, session })
+        Ok(Self { uri, session, pin })
     }
 
     pub fn sign(&self, message: &[u8]) -> Result<[u8; 64]> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let key = self.find(ObjectClass::PRIVATE_KEY, "private")?;
-        read_signature(&self.session.sign(&mechanism, key, message).map_err(brief)?)
+        let about = self.session.get_attributes(key, &[AttributeType::AlwaysAuthenticate]).map_err(brief)?;
+        if !about.contains(&Attribute::AlwaysAuthenticate(true)) {
+            return read_signature(&self.session.sign(&mechanism, key, message).map_err(brief)?);
+        }
+        // Such a key, as in the signing slot of a PIV card, wants the PIN again once each signature has begun.
+        self.session.sign_init(&mechanism, key).map_err(brief)?;
+        self.session.login(UserType::ContextSpecific, self.pin.as_ref()).map_err(brief)?;
+        read_signature(&single_part::sign(&self.uri.module(), &self.session, message).map_err(brief)?)
     }
 
     pub fn public_key(&self) -> Result<[u8; 32]> {

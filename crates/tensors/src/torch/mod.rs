@@ -25,13 +25,13 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
     let head = read_up_to(model, file, 0, (MAX_BEFORE_MAGIC + OLD_MAGIC.len()) as u64)?;
     match &head[..] {
         [b'P', b'K', 3, 4, ..] => archive::tensors(model, file).map_err(unknown),
-        [0x80, _, 0x95, _, _, _, _, _, _, _, _, rest @ ..] | [0x80, _, rest @ ..]
-            if rest.starts_with(OLD_MAGIC) =>
-        {
-            end_to_end(model, file)
-        }
+        _ if is_of_the_older_format(&head) => end_to_end(model, file),
         _ => Ok(Vec::new()),
     }
+}
+
+pub(super) fn is_of_the_older_format(head: &[u8]) -> bool {
+    matches!(head, [0x80, _, 0x95, _, _, _, _, _, _, _, _, rest @ ..] | [0x80, _, rest @ ..] if rest.starts_with(OLD_MAGIC))
 }
 
 fn unknown(error: Box<dyn Error>) -> Box<dyn Error> {

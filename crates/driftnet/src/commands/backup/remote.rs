@@ -23,12 +23,17 @@ use crate::{
 /// The file in which shore describes the backup.
 const NOTE: &str = "README";
 
+/// This heads the backup's config as a comment, and `restore` repeats it.
+const NO_ROUTES: &str = "Warning: the backup has no `webhook` or `command` under [notify], since those hold secrets. \
+    Add them to the restored config, or nobody will be woken by an alert.";
+
 /// Shore's end.
 pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
     let copy = tempfile::tempdir().context("shore cannot make a temporary folder")?;
     let (data, mut warnings) = make(config, copy.path())?;
     let summary = super::summary(&data);
     remove_keys(config, copy.path())?;
+    warnings.extend(remove_routes(&copy.path().join(config::FILE_NAME))?);
     warnings.extend(super::gaps::api_files(copy.path()));
     let note = format!(
         "This backup of {summary}, has no keys. Before you restore it, copy shore's identity folder into it.\n{}",
@@ -52,6 +57,22 @@ fn remove_keys(config: &Config, copy: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whoever knows a webhook's address can post to it, and a command often holds such an address or a password.
+fn remove_routes(file: &Path) -> Result<Option<String>> {
+    let mut settings: toml::Table = fs::read_to_string(file)?.parse()?;
+    let Some(toml::Value::Table(notify)) = settings.get_mut("notify") else { return Ok(None) };
+    if ["command", "webhook"].map(|route| notify.remove(route)) == [None, None] {
+        return Ok(None);
+    }
+    fs::write(file, format!("# {NO_ROUTES}\n{settings}"))?;
+    Ok(Some(NO_ROUTES.to_owned()))
+}
+
+/// The warning for a backup whose config has lost its routes for alerts.
+pub fn lost_routes(file: &Path) -> Option<&'static str> {
+    fs::read_to_string(file).ok()?.contains(NO_ROUTES).then_some(NO_ROUTES)
 }
 
 fn keep_only(folder: &Path, is_kept: fn(&str) -> bool) -> Result<()> {

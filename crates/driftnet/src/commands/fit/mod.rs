@@ -23,7 +23,8 @@ use self::{budget::Budget, output::Output, summary::Summary};
 use super::{
     ClientArgs, Format,
     base::from_shore,
-    new_model::{NewModel, open_without_clutter},
+    model_parts::Parts,
+    new_model::NewModel,
     restored::caught_up,
     terminal::{bar, busy},
 };
@@ -46,6 +47,8 @@ pub struct Fit {
     #[arg(long, value_name = "PATH")]
     base_model: Option<PathBuf>,
     #[command(flatten)]
+    parts: Parts,
+    #[command(flatten)]
     station: ClientArgs,
 }
 
@@ -61,9 +64,15 @@ struct Base {
 
 impl Fit {
     pub fn run(self, format: Format) -> Result<()> {
-        let model = NewModel::open(&self.model)?;
+        let model = NewModel::open(&self.model, &self.parts)?;
+        if let Some(question) = model.questions().next() {
+            bail!(question);
+        }
         let output = Output::new(&self.model, self.base_model.as_deref(), &self.out)?;
-        let base = self.base_model.as_deref().map_or_else(|| self.fleets_base(), own_base)?;
+        let base = self
+            .base_model
+            .as_deref()
+            .map_or_else(|| self.fleets_base(), |path| own_base(path, &self.parts))?;
         let budget = match self.budget {
             Budget::Bytes(bytes) => bytes,
             Budget::Time(time) => self.bytes_in(time, &base.deliveries)?,
@@ -107,8 +116,8 @@ impl Fit {
     }
 }
 
-fn own_base(path: &Path) -> Result<Base> {
-    let (files, _) = open_without_clutter(path)?;
+fn own_base(path: &Path, parts: &Parts) -> Result<Base> {
+    let files = parts.files(path)?;
     let model = identify(&files).with_context(|| format!("cannot use {}", path.display()))?;
     Ok(Base { files, model, version: None, deliveries: Vec::new(), _download: None })
 }

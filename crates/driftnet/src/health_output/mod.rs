@@ -7,11 +7,18 @@
 //! | A score from 0 to 1, which is the metric `score`. Its line may have a label | `0.93`, `0,93`, `93%`, `mean recall: 0.93` |
 //! | Pairs, on one line or several. A score may follow them | `score=0.93 latency_ms=41` |
 //! | A JSON object | `{"score": 0.93, "latency_ms": 41}` |
+//!
+//! The module `score` says which value counts if there are several.
 
-use std::collections::BTreeMap;
+mod json;
+mod score;
+
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use driftnet_release::verdict::Metric;
-use serde_json::{Map, Value};
+use regex::Regex;
+
+use self::score::{Ending, Unclear};
 
 /// The metric that a bare number stands for.
 const SCORE: &str = Metric::SCORE;
@@ -20,20 +27,51 @@ const QUOTED: usize = 32;
 /// A label with one of these in it is a message.
 const TROUBLE: [&str; 6] = ["error", "exception", "exit", "fail", "fatal", "warn"];
 
+/// What sets a terminal's colour or moves its cursor.
+static ESCAPE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\x1b(?:\[[0-?]*[@-~]|\(B)").expect("the pattern is valid"));
+
+/// The metrics in the output of one run of `health`.
+#[derive(Default)]
 pub struct HealthOutput {
     /// Each metric that was named, with its value as it was printed.
     values: BTreeMap<String, String>,
     score_is_a_copy: bool,
+    /// Why there is no score, if that is not for lack of one.
+    doubt: Option<String>,
     last_line: String,
 }
 
 impl HealthOutput {
     pub fn parse(printed: &str) -> Self {
-        let text = printed.trim_start_matches('\u{feff}').trim();
+        let plain = ESCAPE.replace_all(printed, "");
+        let text = plain.trim_start_matches('\u{feff}').trim();
         let last_line = text.rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
-        let (values, score_is_a_copy) =
-            trailing_json(text).map_or_else(|| trailing_words(text), |it| (it, false));
-        Self { values, score_is_a_copy, last_line }
+        if let Some(values) = json::members(text) {
+            return Self { values, last_line, ..Self::default() };
+        }
+        let text = text.replace(" %", "%").replace("\u{a0}%", "%");
+        let (mut output, ending) = trailing_words(&text);
+        output.last_line = last_line;
+        if output.values.is_empty() {
+            output.doubt = json::defect(printed.trim_start_matches('\u{feff}'));
+        }
+        if output.doubt.is_none() {
+            output.settle_score(&text, ending);
+        }
+        output
+    }
+
+    fn settle_score(&mut self, text: &str, ending: Ending) {
+        match score::choose(text, ending) {
+            Ok(None) => return,
+            Ok(Some(score)) => _ = self.values.insert(SCORE.to_owned(), score.to_owned()),
+            Err(Unclear(one, other)) => {
+                self.values.remove(SCORE);
+                self.doubt = Some(format!("the score could be \"{one:.16}\" or \"{other:.16}\""));
+            }
+        }
+        self.score_is_a_copy = false;
     }
 
     /// What the node is told: the metrics, and a mark if the score only repeats the other.
@@ -50,7 +88,8 @@ impl HealthOutput {
     /// Why the first of the `wanted` metrics that cannot be read has no value. Where nothing is wanted by name, the
     /// output must still give some metric, and no `score` that is unreadable.
     pub fn complaint<'a>(&self, wanted: impl IntoIterator<Item = &'a str>) -> Option<String> {
-        let needs_a_score = self.values.contains_key(SCORE) || self.metrics().is_empty();
+        let needs_a_score =
+            self.values.contains_key(SCORE) || self.doubt.is_some() || self.metrics().is_empty();
         let mut wanted: Vec<_> = wanted.into_iter().collect();
         if wanted.is_empty() && needs_a_score {
             wanted.push(SCORE);
@@ -60,9 +99,10 @@ impl HealthOutput {
 
     fn read(&self, name: &str) -> Result<f64, String> {
         let Some(printed) = self.values.get(name) else {
-            return Err(match self.last_line.as_str() {
-                "" => "it printed nothing".to_owned(),
-                line => format!("no {name} in {}", quote(line)),
+            return Err(match (&self.doubt, self.last_line.as_str()) {
+                (Some(doubt), _) if name == SCORE || self.values.is_empty() => doubt.clone(),
+                (_, "") => "it printed nothing".to_owned(),
+                (_, line) => format!("no {name} in {}", quote(line)),
             });
         };
         match number(printed) {
@@ -75,28 +115,20 @@ impl HealthOutput {
     }
 }
 
-/// The members of the JSON object that the text ends with.
-fn trailing_json(text: &str) -> Option<BTreeMap<String, String>> {
-    let mut starts = text.match_indices('{').map(|(at, _)| &text[at..]);
-    let object: Map<String, Value> = starts.find_map(|json| serde_json::from_str(json).ok())?;
-    let as_printed = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    Some(object.into_iter().map(|(name, value)| (name, as_printed(value))).collect())
-}
-
 /// The pairs that the text ends with, and its last word if that is a score. Of two values for a name, the later counts.
-/// Also returns whether the score is a copy.
-fn trailing_words(text: &str) -> (BTreeMap<String, String>, bool) {
-    let text = text.replace(" %", "%").replace("\u{a0}%", "%");
+fn trailing_words(text: &str) -> (HealthOutput, Ending) {
     let joined = text.replace(" =", "=").replace("= ", "=");
     let line = |text: &str| text.rfind(['\n', '\r']).map_or(0, |at| at + 1);
     let (mut all, last_line) = (words(&joined), words(&joined[line(&joined)..]));
-    let mut values = BTreeMap::new();
+    let (mut values, mut ending) = (BTreeMap::new(), None);
     if let Some((&bare, before)) = last_line.split_last()
         && number(bare).is_some()
         && introduces_a_score(before)
     {
         values.insert(SCORE.to_owned(), bare.to_owned());
         all.pop();
+        ending =
+            Some(if before.iter().all(|word| word.contains('=')) { Ending::Bare } else { Ending::Label });
     }
     for (name, value) in all.into_iter().rev().map_while(|word| word.split_once('=')) {
         values.entry(name.to_owned()).or_insert_with(|| value.to_owned());
@@ -109,9 +141,10 @@ fn trailing_words(text: &str) -> (BTreeMap<String, String>, bool) {
         && !values.contains_key(SCORE)
     {
         values.insert(SCORE.to_owned(), last.to_owned());
-        return (values, true);
+        return (HealthOutput { values, score_is_a_copy: true, ..HealthOutput::default() }, Ending::Label);
     }
-    (values, false)
+    let ending = ending.unwrap_or(if values.contains_key(SCORE) { Ending::Pair } else { Ending::NoScore });
+    (HealthOutput { values, ..HealthOutput::default() }, ending)
 }
 
 /// Whether a number is a score if these words come before it on its line. Error messages end in numbers too.
@@ -121,9 +154,14 @@ fn introduces_a_score(before: &[&str]) -> bool {
     match &label[..] {
         [] => true,
         [.., last] if last.trim_end_matches(':') == SCORE => true,
-        _ if label.iter().any(|word| TROUBLE.iter().any(|it| word.contains(it))) => false,
+        _ if label.iter().any(|word| is_trouble(word)) => false,
         [earlier @ .., last] => earlier.is_empty() || last.ends_with(':'),
     }
+}
+
+fn is_trouble(text: &str) -> bool {
+    let text = text.to_lowercase();
+    TROUBLE.iter().any(|word| text.contains(word))
 }
 
 fn is_fraction(number: &str) -> bool {
@@ -164,114 +202,4 @@ fn quote(text: &str) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn metrics(printed: &str) -> Vec<(String, f64)> {
-        HealthOutput::parse(printed).metrics().into_iter().collect()
-    }
-
-    #[test]
-    fn only_a_copied_score_is_marked() {
-        for printed in
-            ["miss_rate = 0.2", "score = 0.2", "score=0.2 miss_rate=0.2", "miss_rate=0.2 0.2", "0.2"]
-        {
-            let is_marked = HealthOutput::parse(printed).sample().contains_key(Metric::SCORE_IS_A_COPY);
-            assert_eq!(is_marked, printed == "miss_rate = 0.2", "{printed:?}");
-        }
-    }
-
-    #[test]
-    fn a_score_is_read_however_it_is_spelled() {
-        for printed in [
-            "0.93",
-            "0,93\n",
-            "0,930",
-            ".93",
-            "9.3e-1",
-            "93%",
-            "93,0 %",
-            "\u{feff}0.93\r\n",
-            "loading {model}\nwarm\n\n0.93\n\n",
-            "12%\r100%\rscore: 0.93",
-            "score=0,93",
-            "score = 93%",
-            r#"{"score": 0.93, "model": "v2", "parts": {"score": 0.1}}"#,
-            "INFO ready\r\n{\r\n  \"score\": \"0,93\"\r\n}\r\n",
-        ] {
-            assert_eq!(metrics(printed), [("score".to_owned(), 0.93)], "{printed:?}");
-            assert_eq!(HealthOutput::parse(printed).complaint([]), None, "{printed:?}");
-        }
-    }
-
-    #[test]
-    fn named_metrics_are_read_in_every_form() {
-        for printed in [
-            "score=0.93 latency_ms=1250.5",
-            "score=0,93,latency_ms=1250,5",
-            "score=0.93, latency_ms=1250.5;",
-            "an old line with fps=3 in it\nscore=0.93\r\nlatency_ms=1250.5\r\n",
-            "latency_ms = 1250.5\nscore = 0.93",
-            "score = 0.93\nlatency_ms = 1250.5",
-            "score=0.1\nlatency_ms=1250.5\n0.93",
-            r#"done {"latency_ms": 1250.5, "score": 0.93}"#,
-        ] {
-            let expected = [("latency_ms".to_owned(), 1250.5), ("score".to_owned(), 0.93)];
-            assert_eq!(metrics(printed), expected, "{printed:?}");
-        }
-        assert_eq!(metrics("accuracy = 0.5"), [("accuracy".to_owned(), 0.5), ("score".to_owned(), 0.5)]);
-        assert_eq!(HealthOutput::parse("fps=30").complaint([]), None);
-    }
-
-    #[test]
-    fn the_last_number_of_a_message_is_no_score() {
-        for printed in [
-            "inference failed with exit code 1",
-            "0.93\nerror 1",
-            "errors: 0",
-            "ERROR: inference failed, GPU memory used: 100%",
-            "RuntimeError: 1.0",
-            "errors = 0",
-            "timed out after 0.5",
-            "failed on gpu=0 with 1",
-            "latency_ms = 41 errors = 0",
-            "latency_ms = 41 loss = 0.2",
-        ] {
-            assert!(!HealthOutput::parse(printed).metrics().contains_key("score"), "{printed:?}");
-        }
-        for printed in [
-            "1",
-            "exit code 2\n1",
-            "INFO the Score: 1",
-            "recall 1.0",
-            "recall: 1",
-            "mean recall: 1",
-            "mean recall: 100%",
-            "fps=3 1",
-        ] {
-            assert_eq!(HealthOutput::parse(printed).metrics().get("score"), Some(&1.0), "{printed:?}");
-        }
-    }
-
-    #[test]
-    fn what_is_unclear_is_quoted() {
-        for (printed, wanted, complaint) in [
-            ("", "score", "it printed nothing"),
-            ("NaN\n", "score", r#"no score in "NaN""#),
-            ("0.93\nbye", "score", r#"no score in "bye""#),
-            ("93", "score", r#"score is not from 0 to 1: "93""#),
-            ("score=inf", "score", r#"score is not a clear number: "inf""#),
-            (r#"{"score": null}"#, "score", r#"score is not a clear number: "null""#),
-            (r#"{"score": NaN}"#, "score", r#"no score in "{"score": NaN}""#),
-            ("0.93", "fps", r#"no fps in "0.93""#),
-            ("latency=1,234", "latency", r#"latency is not a clear number: "1,234""#),
-            ("latency=41ms", "latency", r#"latency is not a clear number: "41ms""#),
-            (&"é".repeat(99), "score", &format!("no score in \"...{}\"", "é".repeat(QUOTED))),
-        ] {
-            let output = HealthOutput::parse(printed);
-            assert_eq!(output.complaint([wanted]).as_deref(), Some(complaint));
-            assert!(!output.metrics().contains_key(wanted), "{printed:?}");
-            assert!(wanted != "score" || output.complaint([]).is_some(), "{printed:?}");
-        }
-    }
-}
+mod tests;

@@ -1,0 +1,231 @@
+use super::*;
+
+fn metrics(printed: &str) -> Vec<(String, f64)> {
+    HealthOutput::parse(printed).metrics().into_iter().collect()
+}
+
+#[test]
+fn only_a_copied_score_is_marked() {
+    for printed in ["miss_rate = 0.2", "score = 0.2", "score=0.2 miss_rate=0.2", "miss_rate=0.2 0.2", "0.2"] {
+        let is_marked = HealthOutput::parse(printed).sample().contains_key(Metric::SCORE_IS_A_COPY);
+        assert_eq!(is_marked, printed == "miss_rate = 0.2", "{printed:?}");
+    }
+}
+
+#[test]
+fn a_score_is_read_however_it_is_spelled() {
+    for printed in [
+        "0.93",
+        "0,93\n",
+        "0,930",
+        ".93",
+        "9.3e-1",
+        "93%",
+        "93,0 %",
+        "\u{feff}0.93\r\n",
+        "loading {model}\nwarm\n\n0.93\n\n",
+        "12%\r100%\rscore: 0.93",
+        "score=0,93",
+        "score = 93%",
+        r#"{"score": 0.93, "model": "v2", "parts": {"score": 0.1}}"#,
+        "INFO ready\r\n{\r\n  \"score\": \"0,93\"\r\n}\r\n",
+    ] {
+        assert_eq!(metrics(printed), [("score".to_owned(), 0.93)], "{printed:?}");
+        assert_eq!(HealthOutput::parse(printed).complaint([]), None, "{printed:?}");
+    }
+}
+
+#[test]
+fn named_metrics_are_read_in_every_form() {
+    for printed in [
+        "score=0.93 latency_ms=1250.5",
+        "score=0,93,latency_ms=1250,5",
+        "score=0.93, latency_ms=1250.5;",
+        "an old line with fps=3 in it\nscore=0.93\r\nlatency_ms=1250.5\r\n",
+        "latency_ms = 1250.5\nscore = 0.93",
+        "score = 0.93\nlatency_ms = 1250.5",
+        "latency_ms=1250.5\n0.93",
+        r#"done {"latency_ms": 1250.5, "score": 0.93}"#,
+    ] {
+        let expected = [("latency_ms".to_owned(), 1250.5), ("score".to_owned(), 0.93)];
+        assert_eq!(metrics(printed), expected, "{printed:?}");
+    }
+    assert_eq!(metrics("accuracy = 0.5"), [("accuracy".to_owned(), 0.5), ("score".to_owned(), 0.5)]);
+    assert_eq!(HealthOutput::parse("fps=30").complaint([]), None);
+}
+
+#[test]
+fn the_last_number_of_a_message_is_no_score() {
+    for printed in [
+        "inference failed with exit code 1",
+        "0.93\nerror 1",
+        "errors: 0",
+        "ERROR: inference failed, GPU memory used: 100%",
+        "RuntimeError: 1.0",
+        "errors = 0",
+        "timed out after 0.5",
+        "failed on gpu=0 with 1",
+        "latency_ms = 41 errors = 0",
+        "latency_ms = 41 loss = 0.2",
+    ] {
+        assert!(!HealthOutput::parse(printed).metrics().contains_key("score"), "{printed:?}");
+    }
+    for printed in [
+        "1",
+        "exit code 2\n1",
+        "INFO the Score: 1",
+        "recall 1.0",
+        "recall: 1",
+        "mean recall: 1",
+        "mean recall: 100%",
+        "fps=3 1",
+    ] {
+        assert_eq!(HealthOutput::parse(printed).metrics().get("score"), Some(&1.0), "{printed:?}");
+    }
+}
+
+#[test]
+fn what_is_unclear_is_quoted() {
+    for (printed, wanted, complaint) in [
+        ("", "score", "it printed nothing"),
+        ("NaN\n", "score", r#"no score in "NaN""#),
+        ("0.93\nbye", "score", r#"no score in "bye""#),
+        ("93", "score", r#"score is not from 0 to 1: "93""#),
+        ("score=inf", "score", r#"score is not a clear number: "inf""#),
+        (r#"{"score": null}"#, "score", r#"score is not a clear number: "null""#),
+        (r#"{"score": NaN}"#, "score", r#"score is not a clear number: "NaN""#),
+        ("0.93", "fps", r#"no fps in "0.93""#),
+        ("latency=1,234", "latency", r#"latency is not a clear number: "1,234""#),
+        ("latency=41ms", "latency", r#"latency is not a clear number: "41ms""#),
+        (&"é".repeat(99), "score", &format!("no score in \"...{}\"", "é".repeat(QUOTED))),
+    ] {
+        let output = HealthOutput::parse(printed);
+        assert_eq!(output.complaint([wanted]).as_deref(), Some(complaint));
+        assert!(!output.metrics().contains_key(wanted), "{printed:?}");
+        assert!(wanted != "score" || output.complaint([]).is_some(), "{printed:?}");
+    }
+}
+
+fn score(printed: &str) -> Option<f64> {
+    HealthOutput::parse(printed).metrics().get(SCORE).copied()
+}
+
+#[test]
+fn a_value_named_score_wins_over_later_numbers() {
+    let scores = [
+        "score: 0.20",
+        "Score: 20%",
+        "SCORE = 0,2",
+        "score=0.2",
+        "score:0.2",
+        "score 0.2",
+        "[INFO] score: 20 %",
+    ];
+    let others =
+        ["gpu: 97%", "GPU load: 0.97", "gpu = 97%", "cameras: 1", "latency: 41", "gpu: 97%, memory: 50%"];
+    for (named, other) in scores.iter().flat_map(|named| others.map(|other| (named, other))) {
+        for between in [", ", " ", "; ", " | ", "\t", "\n", "\r\n", "\nfps: 30\n"] {
+            let printed = format!("loading 100%\n{named}{between}{other}\n");
+            assert_eq!(score(&printed), Some(0.2), "{printed:?}");
+        }
+    }
+    for printed in [
+        "\x1b[1;31mscore: \x1b[0m0.20, gpu: \x1b[32m97%\x1b(B\x1b[m\r\n",
+        "\x1b[32m0.2",
+        "{\"score\": 0.2}\ngpu: 97%",
+        "{\n  \"score\": 0.2,\n  \"fps\": 30\n}\ngpu: 97%",
+        "2027-01-10 12:00:00,123 INFO score: 0.2, gpu: 97%",
+        "status: ok, gpu: 97%, score: 0.2, latency: 41 ms, errors: 0",
+        "score: 0.2\ngpu 97%",
+        "score: 0.2\ngpu=0.97",
+        "gpu: 97% score: 0.2",
+    ] {
+        assert_eq!(score(printed), Some(0.2), "{printed:?}");
+    }
+}
+
+#[test]
+fn output_that_could_mean_two_scores_is_refused() {
+    for printed in [
+        "recall: 0.20, gpu: 97%",
+        "recall: 0\ngpu: 97%",
+        "recall: nan\ngpu: 97%",
+        "recall=0.2 gpu: 97%",
+        "f1:0.2 gpu: 97%",
+        "mean_score: 0.20\r\ngpu 97%",
+        "The score is 0.20. GPU: 97%",
+        "0.20\ngpu: 97%",
+        "0.20\ngpu = 97%",
+        "0.20 0.97",
+        "score=0.2 0.97",
+        "score=0.2 score=0.97",
+        "score: 0.20\n97%",
+        "score=0.1\nlatency_ms=1250.5\n0.93",
+        "score: 0.20, gpu score: 0.97",
+        "score=0.20\nconfidence score=0.97",
+        "score: 0.20\nF1 score: 0.97",
+        "score: 0.20\ncamera 2 score: 0.97",
+        "top-1 score: 0.20\ntop-5 score: 0.97",
+        "front score: 0.20\nrear score: 0.97",
+        "score: 0.20\nclasses:\n  buoy:\n    score: 0.97",
+        "best score: 0.97\nrecall: 0.20",
+        "score: 0.97\nreloading the model\nrecall: 0.20",
+    ] {
+        let complaint = HealthOutput::parse(printed).complaint([]).unwrap_or_default();
+        assert!(score(printed).is_none() && complaint.contains("could be"), "{printed:?}: {complaint}");
+    }
+    let complaint = HealthOutput::parse("recall: 0.20, gpu: 97%").complaint([SCORE]);
+    assert_eq!(complaint.unwrap(), r#"the score could be "0.20" or "97%""#);
+}
+
+#[test]
+fn no_other_number_stands_in_for_a_score_that_is_unreadable_or_in_doubt() {
+    for printed in [
+        "score: nan, gpu: 97%",
+        "score: , gpu: 97%",
+        "score:\ngpu: 97%",
+        "score: 20/100\ngpu: 97%",
+        "score: 20, gpu: 97%",
+        "score: 0.95\nRuntimeError: out of memory",
+        "score: 0.95, error: no camera",
+        "score 1 of 5",
+        "failed to get score 1, retries: 3",
+    ] {
+        assert!(score(printed).is_none(), "{printed:?}");
+        assert!(HealthOutput::parse(printed).complaint([]).is_some(), "{printed:?}");
+    }
+}
+
+#[test]
+fn a_log_may_speak_of_other_scores() {
+    for printed in [
+        "the previous score was 0.5\n0.93",
+        "epoch 3 score: 0.5\n0.93",
+        "score: 0.5\nwarming up\n0.93",
+        "score:\n0.93",
+        "0.5\n0.93",
+        "score=0.5\nscore=0.93",
+        "frame 1 score: 0.5\nframe 2 score: 0.93",
+        "warm-up score: 0.5\nscore: 0.93",
+        "INFO warm-up score=0.5\nINFO final score=0.93",
+        "score: 0.5\n{\"score\": 0.93}",
+        "12:00:00.250 loaded 1 model\nfps: 30\nerrors: 0\nrecall: 0.5\nrecall: 0.93",
+    ] {
+        assert_eq!(score(printed), Some(0.93), "{printed:?}");
+    }
+    assert_eq!(metrics("INFO old score: 0.5\nrecall=0.9"), [("recall".to_owned(), 0.9)]);
+}
+
+#[test]
+fn a_json_object_is_read_or_its_true_defect_is_named() {
+    assert_eq!(score(r#"{"loss": NaN, "note": "NaN \"", "score": 0.93, "low": -Infinity}"#), Some(0.93));
+    let end_of_a_long_one = format!("{}\"score\": 0.93}}", " ".repeat(crate::supervisor::MOST_PRINTED));
+    for (printed, complaint) in [
+        ("{'score': 0.93}", "invalid JSON: key must be a string at line 1 column 2"),
+        ("ready\n{\"score\": 0.93,}\n", "invalid JSON: trailing comma at line 1 column 16"),
+        ("{\"score\": 0.93, \"fps\": [3", "its JSON is cut short"),
+        (&end_of_a_long_one, "its JSON is over 256 KiB"),
+    ] {
+        assert_eq!(HealthOutput::parse(printed).complaint([]).unwrap(), complaint);
+    }
+}
