@@ -76,5 +76,6 @@ fn the_boats_hold_outlasts_a_restart_though_no_track_has_it_any_more() {
     boat = boat.restart();
     let sonar = declare(&mut boat, "sonar");
     assert_eq!(minutes_left(&boat, TrackName::DEFAULT), 0);
-    assert!((50..=51).contains(&minutes_left(&boat, sonar)));
+    // The time left is saved whenever a tenth of it has run.
+    assert!((50..=56).contains(&minutes_left(&boat, sonar)));
 }
