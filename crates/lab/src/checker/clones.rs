@@ -20,12 +20,13 @@ pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
     let (mut entered, mut wrong) = (BTreeMap::<&str, f64>::new(), BTreeMap::<&str, &str>::new());
     let mut has_had_disk_faults = false;
     for entry in &log.entries {
-        for (whom, _) in entered
-            .extract_if(.., |whom, &mut at| entry.awake > at + SAVES_WITHIN && wrong.contains_key(whom))
-        {
-            breaches
-                .push((entry.t, format!("{} {whom}, though it had seen a clone of that boat", wrong[whom])));
-        }
+        entered.retain(|whom, &mut at| {
+            let deed = wrong.get(whom).filter(|_| entry.awake > at + SAVES_WITHIN);
+            breaches.extend(
+                deed.map(|it| (entry.t, format!("{it} {whom}, though it had seen a clone of that boat"))),
+            );
+            deed.is_none()
+        });
         match entry.event {
             _ if entry.forgets => entered.clear(),
             Happening::Audit { action: AuditAction::Alerted(Alert::Cloned { name, .. }), .. } => {
