@@ -75,6 +75,9 @@ one is listed within 2 s, and that of a boat which returns within 11 s. A full r
 `a_hold_is_a_length_of_time.rs` plays each story above in virtual time. The swarm now draws holds, holdbacks and jumps of
 each shore's clock, with and without a restart, and `checker/holds.rs` finds any that ends early.
 
-SWARM_RESULTS
+Of 240 mixed seeds from 3000000000, 122 drew holds and 127 gave shore a wall clock. None ended a hold or a holdback
+early. One settled late, as it was already known to. In a first run, ten more failed because the lab took shore's own
+entries for orders that had been refused. The checker has been seen to fail on made-up histories, but the swarm has not
+been played against the old design.
 
 The swarm's stories for several shores stage no version to every boat until the faults are over, so they have no holdback.

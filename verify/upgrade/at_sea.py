@@ -89,7 +89,9 @@ def upgrade_shore_under_a_hold(fleet: Fleet, new: Path) -> None:
     fleet.run("shore", "hold 6h auk --wait --timeout 3m")
     upgrade(fleet, new, "shore")
     fleet.run("shore", "hold 6h cormorant --wait --timeout 3m")
-    wait_until("auk confirms its hold", lambda: fleet.status("shore")["fleet"]["boats"][0]["hold"]["confirmed"])
+    wait_until(
+        "auk confirms its hold", lambda: fleet.status("shore")["fleet"]["boats"][0]["hold"]["confirmed"]
+    )
     assert all(fleet.status(boat)["held_for_s"] > 5 * 3600 for boat in ["auk", "cormorant"])
     fleet.run("shore", "hold 0s --all --wait --timeout 3m")
 

@@ -12,11 +12,15 @@ from pathlib import Path
 from stations import Fleet, enter_own_network, wait_until
 
 
-def check(home: Path, shore: Path, command: Path, is_refused: bool) -> None:
-    fleet = Fleet(home, shore, ["shore", "auk"])
+def check(home: Path, old: Path, shore: Path, command: Path, is_refused: bool) -> None:
+    # No earlier release can read a fleet that the new program has made.
+    fleet = Fleet(home, old, ["shore", "auk"])
+    fleet.programs.update(shore=shore, auk=shore)
     fleet.start(*fleet.line)
     fleet.publish(2)
-    wait_until("it is staged", lambda: fleet.attempt("shore", "stage 2 --percent 50 --soak 1h").returncode == 0)
+    wait_until(
+        "it is staged", lambda: fleet.attempt("shore", "stage 2 --percent 50 --soak 1h").returncode == 0
+    )
 
     fleet.programs.update(shore=command, auk=command)
     fleet.run("auk", "status")
@@ -39,7 +43,8 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     enter_own_network()
     too_old, released, new = (Path(program).resolve() for program in sys.argv[1:])
-    for pair in [(new, too_old), (too_old, new), (new, released), (released, new)]:
-        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-            check(Path(folder), *pair, is_refused=too_old in pair)
+    for old in too_old, released:
+        for pair in (new, old), (old, new):
+            with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+                check(Path(folder), old, *pair, is_refused=old == too_old)
     print("Shores and commands meet the last release, and refuse an older one.")
