@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Usage: at_sea.py RELEASED_DRIFTNET NEW_DRIFTNET
 
-A fleet on an earlier release takes the new program by radio, under that release's launcher, and then goes back.
-No detector may be stopped on the way, and models and rollbacks must cross every mix of the two programs.
+A fleet on an earlier release takes the new program by radio, under that release's launcher, and then goes
+back. No detector may be stopped on the way, and models and rollbacks must cross every mix of the two
+programs.
 """
 
 import json

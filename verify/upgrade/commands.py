@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Usage: commands.py TOO_OLD_DRIFTNET RELEASED_DRIFTNET NEW_DRIFTNET
 
-The new shore and commands work with those of the last release. With an older one, each refuses and says what to install.
-A boat answers the commands of any release.
+The new shore and commands work with those of the last release. With an older one, each refuses and says
+what to install. A boat answers the commands of any release.
 """
 
 import sys

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Usage: there_and_back.py RELEASED_DRIFTNET NEW_DRIFTNET
 
-One boat's folders are used by the new program and the released one in turn, as when a boat falls back to its package.
-Each must go on from the other's last load, hold and rollback, and no change of program may stop the detector.
+One boat's folders are used by the new program and the released one in turn, as when a boat falls back to
+its package. Each must go on from the other's last load, hold and rollback, and no change of program may
+stop the detector.
 """
 
 import json
@@ -23,7 +24,7 @@ def is_held(fleet: Fleet) -> bool:
 
 
 def change_program(fleet: Fleet, program: Path) -> None:
-    """Shore is off meanwhile, so that it cannot repeat an order. The program's `recover` and `guard` must agree too."""
+    """Shore is off meanwhile, so it cannot repeat an order. `recover` and `guard` must agree too."""
     had, was_held = int(fleet.loaded(HELD)), is_held(fleet)
     fleet.stop("shore")
     upgrade(fleet, program, HELD)
