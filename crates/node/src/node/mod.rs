@@ -8,6 +8,7 @@ mod leftovers;
 mod records;
 mod saving;
 mod second;
+mod service;
 mod spare_models;
 mod spares;
 mod split;
@@ -24,12 +25,12 @@ use driftnet_store::{Contents, Done, JobError};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::SecondPlace, spares::Spares};
+use self::{records::announce, second::SecondPlace, service::ServiceKeeper, spares::Spares};
 use crate::{
     air::Interface,
     chunks::{ChunkTable, Transfer, Vouching},
     context::{Context, Proven, Prover},
-    instructions::LogSender,
+    instructions::{BoatsHold, LogSender},
     ledger::{Ledger, Ledgers},
     output::{Notice, Output, Outputs},
     reports::Reporter,
@@ -88,6 +89,8 @@ pub struct Node {
     router: Router,
     checkpoints: checkpoints::Checkpoints,
     log_sender: LogSender,
+    hold: BoatsHold,
+    service: Option<ServiceKeeper>,
     /// A random number that tells this start from every other.
     boot: u32,
     saves: Saves,
@@ -143,6 +146,8 @@ impl Node {
                 settings.seed,
             ),
             log_sender: LogSender::default(),
+            hold: BoatsHold::default(),
+            service: ServiceKeeper::new(now, &contents),
             boot,
             saves: Saves::default(),
             unremoved: Vec::new(),
@@ -166,6 +171,7 @@ impl Node {
         for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
             node.table.add(&mut node.out, release, chunks.iter());
         }
+        node.resume_service();
         node.recall_holds(contents.holds_in_second);
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
@@ -317,6 +323,10 @@ impl Node {
             Done::SaveCheckpoint(place, result) => {
                 return self.checkpoints.copies.handle_saved(now, place, result.is_ok());
             }
+            // A write error is not logged, since the log's own writes show a failing disk.
+            Done::SaveServiceRecord(result) => {
+                return self.service.iter_mut().for_each(|keeper| keeper.handle_saved(now, result.is_ok()));
+            }
             Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
@@ -445,6 +455,7 @@ impl Node {
         self.review_second();
         self.review_spares();
         self.gossip.try_to_wake(&self.cx, &self.interface, &self.ledgers);
+        self.share_hold();
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;
@@ -457,6 +468,7 @@ impl Node {
             self.forget_the_past();
         }
         self.review_checkpoints();
+        self.review_service();
         self.poll_strategy();
         self.review_health();
     }

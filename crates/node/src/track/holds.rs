@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Time};
-use driftnet_release::Version;
+use driftnet_release::{Trust, Version};
 use driftnet_store::Kept;
 
 use super::Track;
-use crate::ledger::Ledger;
+use crate::{instructions::BoatsHold, ledger::Ledger};
 
 /// A hold of the crew's, as the driver saves it.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +38,17 @@ impl Track {
         self.hold_began_on.or(self.lease_began_on).into_iter().chain(self.shore_hold.began_on(now)).min()
     }
 
+    pub fn share_hold(&self, now: Time, trust: &Trust, boats: &mut BoatsHold) {
+        boats.learn_from(now, trust, &self.shore_hold);
+    }
+
+    /// Call before the track's detector is given a command.
+    pub fn obey_boats_hold(&mut self, now: Time, trust: &Trust, boats: &BoatsHold) {
+        let was_held = self.shore_hold.ends_at() > now;
+        boats.bind(now, trust, &mut self.shore_hold);
+        self.shores_hold_is_beginning |= !was_held && self.shore_hold.ends_at() > now;
+    }
+
     /// The second place may have missed the beginning of the latest hold.
     fn cap_held_version(&mut self, now: Time) {
         self.installed.held_on =
@@ -54,7 +65,12 @@ impl Track {
     pub fn recall_hold(&mut self, now: Time, boat: BoatId, ledger: &Ledger, entry: &Kept) {
         match entry {
             Kept::Hold(track, saved, of) if (*track, *of) == (self.name, boat) => {
-                self.shore_hold.recall(now, ledger, saved);
+                if self.shore_hold.recall(now, ledger, saved)
+                    && let Some(before) = self.before_shores_hold.take()
+                {
+                    (self.hold_began_on, self.lease_began_on) = before;
+                    self.shores_hold_is_beginning = false;
+                }
                 self.activator.set_shores_hold(self.shore_hold.ends_at());
             }
             &Kept::HeldOn(track, version, of) if (track, of) == (self.name, boat) => {
