@@ -129,25 +129,33 @@ impl Client {
     /// Whether a neighbour says in time that it has the same records. A record that only this computer has would be
     /// lost with it.
     pub fn is_soon_in_step(&self) -> bool {
-        self.soon_shows(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(it))
+        self.soon_shows(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(it), |_| false)
     }
 
     /// Whether a boat says in time that it holds a checkpoint of the last order. Several shores have their shared log instead.
     pub fn is_soon_witnessed(&self) -> bool {
         let is_witnessed = |it: &FleetView| !it.no_boat_knows_last_order || !it.shores.is_empty();
-        self.soon_shows(|it| it.fleet.as_ref().is_none_or(is_witnessed))
+        let is_alone = |it: &StationStatus| {
+            it.status.neighbours == 0 && it.fleet.iter().all(|it| it.gateways.is_empty())
+        };
+        self.soon_shows(|it| it.fleet.as_ref().is_none_or(is_witnessed), is_alone)
     }
 
-    fn soon_shows(&self, test: impl Fn(&StationStatus) -> bool) -> bool {
+    fn soon_shows(
+        &self,
+        test: impl Fn(&StationStatus) -> bool,
+        is_in_vain: impl Fn(&StationStatus) -> bool,
+    ) -> bool {
         let (start, station) =
             (Instant::now(), self.with_timeout(timers::IN_STEP_TIMEOUT).with_patience(Patience::None));
-        while !station.status().is_ok_and(|it| test(&it)) {
-            if start.elapsed() >= timers::IN_STEP_TIMEOUT {
-                return false;
+        loop {
+            match station.status() {
+                Ok(status) if test(&status) => return true,
+                Ok(status) if is_in_vain(&status) => return false,
+                _ if start.elapsed() >= timers::IN_STEP_TIMEOUT => return false,
+                _ => thread::sleep(timers::IN_STEP_POLL_INTERVAL),
             }
-            thread::sleep(timers::IN_STEP_POLL_INTERVAL);
         }
-        true
     }
 
     pub fn ledger(&self) -> Result<Ledger> {

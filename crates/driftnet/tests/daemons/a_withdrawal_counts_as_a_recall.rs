@@ -179,6 +179,7 @@ fn nor_is_it_complete_by_that_end() {
     let mut harbour = with_version_2_rolled_out();
     ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
     harbour.start("shore");
+    harbour.vouch();
     withdraw(&harbour, 2, "shore");
     publish_with_the_new_key(&harbour, 2);
     harbour.refused(&format!("rollout 2 wait {SHORE}"), &["no rollout"]);

@@ -199,6 +199,16 @@ impl Harbour {
         output
     }
 
+    /// For a shore that has started with too few boats in range. It needs no word if no boat had answered it before.
+    pub fn vouch(&self) {
+        let output = self.run("vouch --config shore/driftnet.toml");
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !said.contains("driftnet:") || said.contains("nothing to vouch") || said.contains("in force"),
+            "{said}"
+        );
+    }
+
     pub fn refused(&self, line: &str, hints: &[&str]) {
         let output = self.run(line);
         let error = String::from_utf8_lossy(&output.stderr);

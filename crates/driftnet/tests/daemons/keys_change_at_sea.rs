@@ -45,6 +45,7 @@ fn a_boat_that_slept_and_a_boat_that_was_wiped_catch_up_through_rotations_and_re
     for (version, stolen) in [(3, "dunlin"), (4, "coot")] {
         harbour.ok(&format!("revoke {stolen} --fleet fleet"));
         let key = rotate(&mut harbour, &format!("records{version}"));
+        harbour.vouch();
         release_with(&harbour, version, &key);
     }
     harbour.stop("auk", Signal::KILL);

@@ -117,6 +117,7 @@ fn a_recall_that_comes_late_from_the_second_place_is_told() {
 
     let late = disk.fault(Calls::READ, "shore/second", Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
+    harbour.vouch();
     harbour.write_model(3);
     harbour.at_shore_only_in("data folder", "publish model3 --version 3 --key fleet/release.key");
     let audit = harbour.status("shore")["fleet"]["audit"].clone();

@@ -328,6 +328,7 @@ fn a_repeated_publish_brings_the_delta_that_shore_lacks() {
     harbour.ok("export records --records-only --config auk/driftnet.toml");
     harbour.stop("auk", Signal::TERM);
     harbour.start("shore");
+    harbour.vouch();
     harbour.at_shore("import records");
 
     let again = harbour.holder("ci", "release").json(&format!("publish model2 {KEY}"));

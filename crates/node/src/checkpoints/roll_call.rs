@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Recent, Rng, Time, backoff};
-use driftnet_release::{BoatId, Echo, Secret, Trust, role};
+use driftnet_release::{BoatId, Echo, Epoch, Secret, Trust, role};
 
 use super::{Newest, timers};
 use crate::{
@@ -41,6 +41,7 @@ pub(crate) struct RollCalls {
     /// At shore: when to repeat the call, and how often it has gone to the neighbours that shore has now.
     repeat: Option<(Time, u32)>,
     neighbours: usize,
+    epoch: Epoch,
     rng: Rng,
 }
 
@@ -89,8 +90,8 @@ impl Call {
 }
 
 impl RollCalls {
-    pub fn new(rng: Rng) -> Self {
-        Self { calls: Recent::default(), repeat: None, neighbours: 0, rng }
+    pub fn new(trust: &Trust, rng: Rng) -> Self {
+        Self { calls: Recent::default(), repeat: None, neighbours: 0, epoch: trust.epoch(), rng }
     }
 
     /// Has shore begin a call, in place of any earlier one.
@@ -102,6 +103,13 @@ impl RollCalls {
 
     pub fn end(&mut self) {
         (self.calls, self.repeat) = Default::default();
+    }
+
+    /// A boat's echoes name the keys in force, so after a rotation it answers each call afresh.
+    pub fn follow(&mut self, id: BoatId, trust: &Trust) {
+        if std::mem::replace(&mut self.epoch, trust.epoch()) != trust.epoch() && !id.is_shore() {
+            self.end();
+        }
     }
 
     /// At shore, the boats that have answered its call.

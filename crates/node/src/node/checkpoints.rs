@@ -25,7 +25,12 @@ impl Checkpoints {
         let mut rng = Rng::with_seed(!seed);
         let mut newest = Newest::new(id, trust, rng.fork());
         contents.shores_checkpoint.iter().flatten().for_each(|signed| _ = newest.take(now, trust, signed));
-        Self { newest, copies: Copies::new(now, contents), roll_calls: RollCalls::new(rng), reconnections: 0 }
+        Self {
+            newest,
+            copies: Copies::new(now, contents),
+            roll_calls: RollCalls::new(trust, rng),
+            reconnections: 0,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -117,8 +122,9 @@ impl Node {
     pub(super) fn review_checkpoints(&mut self) {
         // A revert has the disk to itself.
         let may_save = !self.is_reverting();
-        let Checkpoints { newest, copies, reconnections, .. } = &mut self.checkpoints;
+        let Checkpoints { newest, copies, roll_calls, reconnections } = &mut self.checkpoints;
         newest.follow(self.ledgers.trust());
+        roll_calls.follow(self.cx.id, self.ledgers.trust());
         if std::mem::replace(reconnections, self.router.reconnections) != self.router.reconnections {
             newest.speak_soon(self.cx.now);
         }

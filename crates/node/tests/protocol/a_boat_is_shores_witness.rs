@@ -95,6 +95,16 @@ fn it_brings_back_the_echoes_of_boats_further_out_but_no_recording_or_boast() {
 }
 
 #[test]
+fn after_a_rotation_it_answers_the_same_call_afresh() {
+    let mut boat = holding(5);
+    answer(&mut boat, 0, call(0, Vec::new()));
+    boat.hear(&Office::new().rotate());
+    boat.pass(2);
+    let echoes = echoes_in(answer(&mut boat, 0, call(0, Vec::new())));
+    assert_eq!(Echo::claimed(&echoes[0]).map(|it| (it.epoch, it.number)), Ok((Epoch(Epoch::FIRST.0 + 1), 0)));
+}
+
+#[test]
 fn a_call_that_has_its_answers_goes_no_further() {
     let full = (2..5).map(|boat| echo(boat, CHALLENGE, 5)).collect();
     assert!(echoes_in(answer(&mut holding(5), 2, call(1, full))).is_empty());

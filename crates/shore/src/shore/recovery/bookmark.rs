@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::restore::ends_in_a_restore;
 use crate::{
-    log::{AuditAction, Entry, Position},
+    log::{Entry, Position},
     shore::Shore,
 };
 
@@ -46,9 +47,8 @@ impl Shore {
         let covers = |it: &Entry| {
             it.position() >= sought && (it.basis.term.id == sought.term_id || it.basis.snapshot.is_some())
         };
-        // Nothing has been done since a restore, so another would change nothing.
-        let last = self.log.entries().iter().rfind(|it| it.action != AuditAction::Paused);
-        if self.log.split().0.iter().rev().any(covers) || last.is_some_and(Entry::suspends_tokens) {
+        // Right after a restore, another would change nothing.
+        if self.log.split().0.iter().rev().any(covers) || ends_in_a_restore(self.log.entries()) {
             self.recovery.sought = None;
         } else if !self.awaits_second_place() {
             self.recovery.sought = None;

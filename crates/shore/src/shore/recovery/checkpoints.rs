@@ -15,7 +15,7 @@ use driftnet_release::Checkpoint;
 
 use crate::{
     findings::Unproven,
-    log::{Entry, Revision},
+    log::{AuditAction, Entry, Revision},
     shore::Shore,
 };
 
@@ -133,6 +133,10 @@ impl Shore {
         };
         let signed = checkpoint.sign(key, trust);
         self.node.keep_checkpoint(&signed);
+        let last = self.log.entries().last().map(|it| &it.action);
+        if matches!(last, Some(AuditAction::Paused | AuditAction::TokenRevoked { .. })) {
+            self.seek_echo_for_checkpoint();
+        }
         self.compare_with_checkpoint();
     }
 }

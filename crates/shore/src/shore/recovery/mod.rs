@@ -53,7 +53,7 @@ impl Recovery {
             has_neighbours_since: None,
             catching_up: restore::CatchingUp::default(),
             comparison: checkpoints::Comparison::default(),
-            witnesses: witnesses::Witnesses::new(contents, stands_alone),
+            witnesses: witnesses::Witnesses::new(contents, entries, stands_alone),
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),

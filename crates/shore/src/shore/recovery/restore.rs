@@ -37,6 +37,11 @@ pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>,
     (entries.into_iter().map(|entry| log.note_for(entry)).collect(), paused)
 }
 
+/// Whether nothing has been done since a restore.
+pub(super) fn ends_in_a_restore(entries: &[Entry]) -> bool {
+    entries.iter().rfind(|it| it.action != AuditAction::Paused).is_some_and(Entry::suspends_tokens)
+}
+
 fn entries_of_restore(unix_s: u64, newest: Version, paused: &[(TrackName, Version)]) -> Vec<Entry> {
     let mut restored = Entry::new(unix_s, newest, AuditAction::Restored);
     restored.basis.suspends_tokens = true;
@@ -78,6 +83,7 @@ impl Shore {
             (self.recovery.is_blind, self.recovery.has_met_a_boat) = (true, false);
             // The past was lost before this run began, so each report since then counts.
             self.recovery.note_no_restore(self.started);
+            self.recovery.waive_witnesses();
             self.open_term_if_blind();
         }
         let mut entries = entries_of_restore(self.clock.unix_s(self.now), self.newest_version(), &paused);

@@ -13,9 +13,10 @@ use driftnet_node::MOST_ECHOES;
 use driftnet_release::BoatId;
 use driftnet_store::Contents;
 
+use super::restore::ends_in_a_restore;
 use crate::{
     findings::Unproven,
-    log::Author,
+    log::{Author, Entry},
     shore::Shore,
     timers::{ECHO_LIFETIME, ECHO_TIMEOUT},
 };
@@ -36,12 +37,13 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(contents: &Contents, stands_alone: bool) -> Self {
-        let are_needed = stands_alone && contents.shores_checkpoint.iter().any(Option::is_some);
+    pub fn new(contents: &Contents, entries: &[Entry], stands_alone: bool) -> Self {
+        let had_a_checkpoint = contents.shores_checkpoint.iter().any(Option::is_some);
+        let are_needed = stands_alone && had_a_checkpoint && !ends_in_a_restore(entries);
         Self { are_needed, ..Self::default() }
     }
 
-    /// The operator has vouched for shore.
+    /// The operator has vouched for shore. Or it has entered a restore, which suspends the tokens and needs a stronger proof.
     pub fn waive(&mut self) {
         self.are_needed = false;
     }
@@ -113,6 +115,13 @@ impl Shore {
     /// Whether the boats have had their chance to hand back a later checkpoint, and some boat would keep a new one.
     pub(super) fn has_heard_the_fleet(&self) -> bool {
         self.awaited_witnesses().is_none() && !self.recovery.witnesses.answered.is_empty()
+    }
+
+    /// Has a boat confirm the new checkpoint at once, for a command that waits to hear so.
+    pub(super) fn seek_echo_for_checkpoint(&mut self) {
+        if self.recovery.witnesses.are_enough {
+            self.node.call_the_roll(1);
+        }
     }
 
     /// Whether a stage may be signed now. If not, the boats are being asked, and a review follows their answer.
