@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from check import release, roll_back, upgrade
+from at_sea import release, roll_back, upgrade
 from stations import DETECTOR, Fleet, enter_own_network, wait_until
 
 HELD = "auk"

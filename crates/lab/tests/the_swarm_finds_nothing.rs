@@ -82,7 +82,13 @@ fn when_an_old_image_of_shore_is_put_back() {
 fn with_tracks_shores_and_weather_mixed() {
     let seeds = swarm::MIXED..swarm::MIXED + 60;
     let drawn = swarm::drawn(seeds.clone()).unwrap();
-    for (heading, what) in [("fleets", "tracks"), ("fleets", "several shores"), ("events", "weather")] {
+    for (heading, what) in [
+        ("fleets", "tracks"),
+        ("fleets", "several shores"),
+        ("events", "weather"),
+        ("events", "hold"),
+        ("stations", "wall clock"),
+    ] {
         assert!(drawn.count(heading, what) >= 10, "{what}:\n{drawn}");
     }
     play(seeds);

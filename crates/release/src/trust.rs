@@ -1,7 +1,8 @@
 //! What a boat is given to believe before it goes to sea, and how the root has amended that since.
 //!
 //! Invariant: the chain of amendments only grows. Of two that claim one place, the first to arrive stays, so a
-//! retired root key can mislead no station that has heard of its retirement.
+//! retired root key can mislead no station that has heard of its retirement. Only a
+//! [crossing](crate::Crossing) puts another branch in its place.
 
 use std::sync::Arc;
 
@@ -193,6 +194,14 @@ impl Trust {
 
     pub fn is_revoked(&self, boat: BoatId) -> bool {
         self.changes().any(|change| matches!(change, Change::Revoke { boats, .. } if boats.contains(&boat)))
+    }
+
+    /// Shore's own key, if there has been a revocation. Each names it.
+    pub fn shore_key(&self) -> Option<Public<role::Boat>> {
+        self.changes().rev().find_map(|change| match change {
+            Change::Revoke { shore, .. } => Some(*shore),
+            _ => None,
+        })
     }
 
     /// The frame key that the fleet should be using.

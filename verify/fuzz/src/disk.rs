@@ -26,6 +26,7 @@ pub fn run(input: &[u8]) {
         fs::write(folder.path().join(name), rest).unwrap();
     }
     if file >> 5 & 1 == 1 {
+        fs::write(folder.path().join("countdowns"), [rest, &Hash::of(rest).0].concat()).unwrap();
         fs::write(folder.path().join(SERVICE_RECORD), [rest, &Hash::of(rest).0].concat()).unwrap();
     }
     let boat = (file >> 7 == 1).then_some(BOAT);

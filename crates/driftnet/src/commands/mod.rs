@@ -18,6 +18,7 @@ mod introduced;
 mod label;
 mod last_published;
 pub(crate) mod logs;
+mod model_parts;
 mod new_delta;
 mod new_model;
 mod new_track;
@@ -28,6 +29,7 @@ pub(crate) mod quantities;
 mod resolve_clone;
 mod restored;
 mod retry;
+mod reunite;
 mod reverts;
 mod review;
 pub(crate) mod rollout;
@@ -95,6 +97,8 @@ enum Command {
     Rotate(amend::Rotate),
     /// Shut boats out of the fleet, and replace the key that models travel under
     Revoke(amend::Revoke),
+    /// Bring back the boats that follow amendments which contradict shore's
+    Reunite(reunite::Reunite),
     /// Run a boat's daemon
     Boat(StationArgs),
     /// Run the shore station
@@ -208,6 +212,7 @@ impl Cli {
             Command::Retry(command) => command.run(format),
             Command::Rotate(command) => command.run(format),
             Command::Revoke(command) => command.run(format),
+            Command::Reunite(command) => command.run(format),
             Command::Export(command) => command.run(format),
             Command::Backup(command) => command.run(format),
             Command::Restore(command) => command.run(format),

@@ -125,10 +125,8 @@ fn new_shores_begin_the_log_again_once_all_are_there_and_a_boat_has_been_met() {
     }
 }
 
-/// A known limit: the shared clock is not put forward while any hold runs.
 #[test]
-#[should_panic(expected = "the hold has ended")]
-fn a_shore_that_missed_a_hold_and_starts_first_keeps_to_a_clock_that_still_lags() {
+fn nor_does_the_clock_of_a_shore_that_missed_the_hold_and_starts_first() {
     let mut coast = ThreeShores::new();
     coast.order(FIRST, hold(600));
     for shore in ALL {
@@ -142,4 +140,21 @@ fn a_shore_that_missed_a_hold_and_starts_first_keeps_to_a_clock_that_still_lags(
     coast.start(EAST, Reach::All);
     coast.wait(15);
     assert!(coast.view(EAST).boats[0].hold.is_some_and(|it| it.left_s > 3500), "the hold has ended");
+}
+
+#[test]
+fn no_shore_shares_a_log_with_one_that_is_too_old() {
+    let mut coast = ThreeShores::new();
+    coast.outdated = Some(EAST);
+    coast.start(EAST, Reach::All);
+    coast.wait(20);
+    for shore in [FIRST, WEST] {
+        let why = coast.view(shore).may_be_old.expect("it reads the log").to_string();
+        assert!(why.contains("shore-east runs") && why.contains("install 0.3.0 or later"), "{why}");
+        assert!(!coast.view(shore).shores[0].leads);
+    }
+    coast.outdated = None;
+    coast.start(EAST, Reach::All);
+    coast.wait(5);
+    coast.order(WEST, hold(60));
 }

@@ -34,7 +34,6 @@ impl Shore {
                 if page.items.iter().any(|item| item.note.is_some()) {
                     self.note_lack_of_a_past();
                 }
-                self.recognise_own_past(&page);
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 self.cluster().note_origin_of(&page);
@@ -47,6 +46,7 @@ impl Shore {
                 let cluster = self.cluster();
                 if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
                     self.compare_past_with_log();
+                    self.note_holds_found();
                     let cluster = self.cluster();
                     (cluster.has_read_log, cluster.has_shared) = (true, true);
                 }

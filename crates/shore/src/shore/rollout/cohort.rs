@@ -72,7 +72,9 @@ impl Shore {
         };
         let may_be_drawn = |boat: &BoatId| percent == 100.0 || !wishes.excluded.contains(boat.0);
         let tour = self.tour(roster.boats.iter().map(|member| member.id).filter(may_be_drawn), secret);
-        let order = Order { fleet, size, pinned: &wishes.pinned, style: step.style.clone() };
+        let named =
+            Vec::from_iter(roster.boats.iter().filter(|it| step.named.contains(&it.name)).map(|it| it.id));
+        let order = Order { fleet, size, pinned: &wishes.pinned, named: &named, style: step.style.clone() };
         let mut rng = Rng::with_seed(lot(secret, &(size as u64).to_le_bytes()));
         let cohort = draw(&order, &case::drawn_stages(earlier), &tour, &mut rng)
             .map_err(|TooFewBoats| Refusal::TooFewLeft { size })?;
@@ -135,7 +137,7 @@ impl Shore {
             let next_kind = kinds.len();
             let kind = *kinds.entry(trust.labels_of(id)).or_insert(next_kind);
             let is_on_hold = self.reports.report(id).is_some_and(|report| report.health.is_held)
-                || holds.get(&id).is_some_and(|hold| hold.left_s > 0);
+                || holds.get(&id).and_then(|(_, shown)| *shown).is_some_and(|hold| hold.left_s > 0);
             Candidate { id, kind, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
         };
         let mut tour: Vec<_> = boats.map(candidate).collect();
