@@ -33,9 +33,9 @@ The guess in `status/news.rs`, that old rollbacks come within two minutes of a r
 
 Of the swarm's first 60 stories with an image, 40 fail with checkpoints and roll calls switched off. With them, the first 400 pass.
 
-The main job was simulated on a channel with 1,000 boats, on one build with and without them. With seed 1, the last boat held
-the release after 819.7 s, against 812.4 s, and the median after 768.9 s, against 774.1 s. Control took 1.2% of the air in
-both. Seed 2 took 832.3 s without them, so one pair cannot show a difference of this size.
+The main job was simulated on a channel with 1,000 boats, on one build with and without them. The last boat held the
+release after 819.7 s against 812.4 s with seed 1, and after 815.4 s against 832.3 s with seed 2. Control took 1.2% of the
+air in all four runs. So any cost is smaller than the spread between seeds.
 
 In availability, a lone shore that starts with too few boats in range needs `vouch` before it takes a release, a stage or a
 token's order. A rollback by the API then waits for one boat.
