@@ -31,8 +31,9 @@ pub fn with_length(bytes: &[u8]) -> Vec<u8> {
 
 /// A message that carries a whole record, signed with the rollout key.
 fn piece(harbour: &Harbour, kind: u8, body: &[u8]) -> Vec<u8> {
-    let [root, rollout] = ["root", "rollout"].map(|role| SigningKey::from_bytes(&secret(harbour, role)));
-    let fleet = blake3::hash(root.verifying_key().as_bytes());
+    let rollout = SigningKey::from_bytes(&secret(harbour, "rollout"));
+    // The charter begins with its kind, the fleet's random number and the first root key.
+    let fleet = blake3::hash(&fs::read(harbour.path("fleet/factory/charter.a")).unwrap()[1..65]);
     let name = blake3::hash(&[&b"driftnet statement 1"[..], fleet.as_bytes(), &[kind], body].concat());
     let record = [&[kind], body, &rollout.sign(name.as_bytes()).to_bytes()].concat();
     let tag: Vec<_> = name.as_bytes()[..8].iter().rev().copied().collect();
