@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """What ns-3's 802.11b does to acknowledged messages among hidden senders.
 
-The lab's test `other_traffic_agrees_with_ns3` holds its own model to these figures. Each rate is the one at which the
-lab's traffic takes the share of the air that the test names.
+The lab's test `other_traffic_agrees_with_ns3` holds its own model to these figures.
+Each rate is the one at which the lab's traffic takes the share of the air that the test names.
 """
 
 import subprocess
@@ -18,7 +18,7 @@ FLEETS = {
     "star": [(0.9, 0.0, 0), (-0.9, 0.0, 0), (0.0, 0.9, 0), (0.0, -0.9, 0)],
     "line": [(0.9, 0.0, 0), (1.8, 0.0, 1)],
 }
-# A fleet, each boat's messages a second, and shore's broadcasts: so many frames in each period of microseconds.
+# A fleet, each boat's messages a second, and shore's broadcasts, as frames in a period of microseconds.
 CASES = [
     ("crowd", 11.51, 0, 1_000_000),
     ("star", 8.57, 0, 1_000_000),

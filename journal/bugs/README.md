@@ -37,6 +37,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | `guard` refuses a sound model for a stray file | fixed | [1.81](1.81-guard-refuses-a-sound-model-for-a-stray-file.md) |
 | 1. What the detector has loaded | The deputies of several dead daemons all run `stop` | fixed | [1.102](1.102-several-deputies-run-stop-at-once.md) |
 | 1. What the detector has loaded | Withdrawn commands leave their model running | fixed | [1.120](1.120-withdrawn-commands-leave-their-model-running.md) |
+| 1. What the detector has loaded | A command that runs out of memory restarts the daemon | fixed |  |
 | 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A lost data folder takes the released config and program with it | fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
 | 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
@@ -70,14 +71,15 @@ The files here whose names begin with a letter are about bugs from before that r
 | 2. Unknown taken for absent | A sister's data folder drops the kept config | fixed | [2.80](2.80-a-sisters-data-folder-drops-the-kept-config.md) |
 | 2. Unknown taken for absent | A displaced version breaks a later hold | fixed | [2.85](2.85-a-displaced-version-breaks-a-later-hold.md) |
 | 2. Unknown taken for absent | A restart moves a boat that is held on its fallback | fixed | [2.86](2.86-a-restart-moves-a-boat-that-is-held-on-its-fallback.md), [326](../326-a-hold-names-a-version.md) |
-| 2. Unknown taken for absent | A sister's data folder brings her stages, and ends a hold | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A sister's data folder brings her stages, and ends a hold | fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A held boat does not return to its version, in three ways | fixed | [2.101](2.101-a-held-boat-does-not-return.md) |
-| 2. Unknown taken for absent | A sister's data folder makes a boat run a track whose label it never had | open | [2.100](2.100-a-sisters-data-folder.md) |
+| 2. Unknown taken for absent | A sister's data folder makes a boat run a track whose label it never had | fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A sister's data folder skips `check`, or leaves the boat with no model | fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A sister's data folder and a slow second place move a held boat | fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A data folder from a sister on 0.2.0 runs an unstaged model | partly fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | A hold that arrives during a swap is saved with the old version | fixed | [2.120](2.120-a-hold-in-a-swap.md) |
-| 2. Unknown taken for absent | An old data folder's ended hold moves a later one to the older version | partly fixed | [2.121](2.121-an-ended-lease-caps-a-hold.md) |
+| 2. Unknown taken for absent | An old data folder's ended hold moves a later one to the older version | fixed | [2.121](2.121-an-ended-lease-caps-a-hold.md) |
+| 2. Unknown taken for absent | A held boat moves on a track that was added after its hold | fixed | [420](../420-a-hold-belongs-to-the-boat.md) |
 | 2. Unknown taken for absent | The rollback of an old version moves a held boat | fixed | [2.175](2.175-an-old-rollback-moves-a-held-boat.md) |
 | 2. Unknown taken for absent | A boat that is enrolled again disowns its running detector | fixed | [2.100](2.100-a-sisters-data-folder.md) |
 | 2. Unknown taken for absent | The upgrade from 0.2.0 steps a boat back after a rotation | fixed | [2.100](2.100-a-sisters-data-folder.md) |
@@ -125,10 +127,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 4. Upgrades | Corruption drops a kept config | partly fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
 | 4. Upgrades | A look back judges the model by an outdated `health` | fixed | [4.107](4.107-a-look-back-uses-an-old-health.md) |
 | 4. Upgrades | A held boat looks back | limit | [4.108](4.108-a-held-boat-looks-back.md) |
-| 4. Upgrades | Three rollbacks at once, or crashes, send a boat past its last good config | partly fixed | [4.109](4.109-past-the-last-good-config.md) |
+| 4. Upgrades | Three rollbacks at once, or crashes, send a boat past its last good config | fixed | [4.109](4.109-past-the-last-good-config.md) |
 | 4. Upgrades | A boat deletes the config that it is about to try | fixed | [4.110](4.110-a-boat-deletes-the-config-that-it-is-about-to-try.md) |
 | 4. Upgrades | A damaged config that stays in force is reported as stopped | partly fixed | [4.120](4.120-a-damaged-config-is-reported-as-stopped.md) |
 | 4. Upgrades | Three clean stops count as an `activate` that takes the boat down | open | [4.121](4.121-clean-stops-count-against-an-activate.md) |
+| 4. Upgrades | A sound cap that is sent during a delivery fails its trial | fixed | [433](../433-a-trial-is-timed-by-the-radio-it-runs-on.md) |
 | 4. Upgrades | An `activate` that reboots the boat in order is never put off | fixed | [4.121](4.121-clean-stops-count-against-an-activate.md) |
 | 4. Upgrades | A held boat does not return to its repaired program without shore | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
 | 4. Upgrades | A lone boat uses up its trials on a damaged program | fixed | [4.106](4.106-corruption-drops-a-kept-config.md) |
@@ -152,6 +155,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | A score of 0 beside `errors=0` is hidden, and the release passes | fixed | [5.30](5.30-a-score-that-equals-a-metric-is-hidden.md) |
 | 5. Healthy by default | A lone metric that once exceeds 1 is judged as the score | fixed | [5.31](5.31-a-lone-metric-above-one.md) |
 | 5. Healthy by default | A stage of five passes with one dead canary | partly fixed | [6.132](6.132-a-stage-of-five-passes-with-a-dead-canary.md) |
+| 5. Healthy by default | A later number is taken for the score that `health` names | fixed | [460](../460-which-number-is-the-score.md) |
+| 5. Healthy by default | A long JSON report has no score | fixed | [460](../460-which-number-is-the-score.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
 | 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
@@ -245,7 +250,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 8. Stages as shares | `rollout --wait` exits 0 for a replaced rollout, once its beginning is archived | fixed | [8.40](8.40-a-wait-loses-its-archived-plan.md) |
 | 8. Stages as shares | A rollout straight to 100% gives no warning | fixed | [8.41](8.41-no-warning-without-canaries.md) |
 | 8. Stages as shares | `rollout --wait` exits 0 for a last stage that was never found healthy | fixed | [8.42](8.42-a-promoted-rollout-passes-for-healthy.md) |
-| 8. Stages as shares | A repeated `rollout` at a leader on 0.2.0 ends a pause | open | [8.31](8.31-an-old-follower-ends-a-pause.md) |
+| 8. Stages as shares | A repeated `rollout` at a leader on 0.2.0 ends a pause | fixed | [8.31](8.31-an-old-follower-ends-a-pause.md), [411](../411-shores-meet-only-the-last-release.md) |
 | 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
 | 9. Duties in memory | A withdrawal at a follower is never entered | fixed | [9.2](9.2-a-withdrawal-is-never-entered.md) |
@@ -292,11 +297,16 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | A restored shore publishes by API before it meets a boat | fixed | [12.2](12.2-the-api-publishes-at-a-restored-shore.md) |
 | 12. Stale state | A restored shore on an empty etcd uses a number twice | fixed | [12.3](12.3-an-empty-etcd-ends-a-restore.md) |
 | 12. Stale state | A reused number hides a boat on a withdrawn model | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
-| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | partly fixed | [341](../341-where-shores-disks-are.md) |
+| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | fixed | [341](../341-where-shores-disks-are.md), [400](../400-the-fleet-is-shores-witness.md) |
+| 12. Stale state | An image of shore forgets a pause, and revives a token | fixed | [400](../400-the-fleet-is-shores-witness.md) |
+| 12. Stale state | A cut-off shore that hears boats takes a revoked token | fixed | [400](../400-the-fleet-is-shores-witness.md) |
+| 12. Stale state | An old copy outgrows the checkpoint of boats that are away | limit | [400](../400-the-fleet-is-shores-witness.md) |
+| 12. Stale state | A restored shore with 32 MiB of manifests takes no later one | fixed | [401](../401-two-faults-of-a-long-life.md) |
+| 12. Stale state | The rollback of a very old version has shore pause other old ones | fixed | [401](../401-two-faults-of-a-long-life.md) |
 | 12. Stale state | An export at a cut-off shore withdraws a release | fixed | [12.4](12.4-an-old-export-withdraws-a-release.md) |
 | 12. Stale state | A stale first boat lets a rotation withdraw a release | fixed | [12.5](12.5-a-stale-boat-ends-a-restore.md) |
-| 12. Stale state | An old copy of the fleet's folder can split the fleet | partly fixed | [12.40](12.40-an-old-copy-of-the-fleets-folder.md) |
-| 12. Stale state | A rotation voids what was confirmed after its export | partly fixed | [12.20](12.20-withdraw-takes-more-than-was-named.md) |
+| 12. Stale state | An old copy of the fleet's folder can split the fleet | fixed | [12.40](12.40-an-old-copy-of-the-fleets-folder.md) |
+| 12. Stale state | A rotation voids what was confirmed after its export | fixed | [12.20](12.20-withdraw-takes-more-than-was-named.md) |
 | 12. Stale state | A refilled etcd forgets a pause | fixed | [12.6](12.6-a-refilled-etcd-forgets-a-pause.md) |
 | 12. Stale state | A forced etcd cluster forgets a pause | fixed | [12.7](12.7-a-forced-etcd-forgets-a-pause.md) |
 | 12. Stale state | A shore that starts before its disks are mounted can hide an order | fixed | [341](../341-where-shores-disks-are.md) |
@@ -322,7 +332,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 12. Stale state | A restored shore ends the holdback of a paused rollout | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
 | 12. Stale state | A copy in another folder is no restore, and a move to a new disk is one | fixed | [12.56](12.56-the-bookmark-misjudges-a-copy.md) |
 | 12. Stale state | A track's file from an old copy of the fleet's folder loses a label | fixed | [12.150](12.150-an-old-copys-track-file.md) |
-| 12. Stale state | A restored shore uses a hold's number again | partly fixed | [12.151](12.151-a-holds-number-is-used-twice.md) |
+| 12. Stale state | A restored shore uses a hold's number again | fixed | [12.151](12.151-a-holds-number-is-used-twice.md), [410](../410-a-hold-is-a-length-of-time.md) |
 | 12. Stale state | A restored shore uses a number again that a hold for one track had | fixed | [12.151](12.151-a-holds-number-is-used-twice.md) |
 | 12. Stale state | Three restored shores let a paused holdback end | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
 | 12. Stale state | A shore that was once restored pauses a rollout that is promoted | fixed | [12.55](12.55-a-restore-ends-a-paused-holdback.md) |
@@ -338,17 +348,21 @@ The files here whose names begin with a letter are about bugs from before that r
 | 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
 | 13. A troubled shore | Of two shores that were not set up together, one stops judging | partly fixed | [13.7](13.7-a-shore-that-stands-by-recalls-nothing.md) |
 | 13. A troubled shore | A shore with a fast clock ends every hold | fixed | [13.2](13.2-a-fast-clock-ends-every-hold.md), [283](../283-one-clock-for-all-shores.md) |
-| 13. A troubled shore | A jump of shore's clock ends or lengthens holds | partly fixed | [283](../283-one-clock-for-all-shores.md) |
+| 13. A troubled shore | A jump of shore's clock ends or lengthens holds | fixed | [283](../283-one-clock-for-all-shores.md), [410](../410-a-hold-is-a-length-of-time.md) |
 | 13. A troubled shore | A follower's empty disk silently pauses the rollout | fixed | [13.3](13.3-a-followers-empty-disk-pauses-the-rollout.md) |
 | 13. A troubled shore | A new shore ends the first one's rollout | fixed | [13.4](13.4-a-new-shore-ends-a-rollout.md) |
 | 13. A troubled shore | New shores on an empty etcd never take orders | fixed | [13.5](13.5-new-shores-never-take-orders.md) |
 | 13. A troubled shore | A replaced shore never gets the model after 64 releases | fixed | [19.10](19.10-a-replaced-shore-never-gets-the-model.md) |
 | 13. A troubled shore | A shore with two empty places cannot start | fixed | [341](../341-where-shores-disks-are.md) |
-| 13. A troubled shore | A clock that was mended long ago ends a hold | partly fixed | [13.40](13.40-a-mended-clock-ends-later-holds.md) |
+| 13. A troubled shore | A clock that was mended long ago ends a hold | fixed | [13.40](13.40-a-mended-clock-ends-later-holds.md), [410](../410-a-hold-is-a-length-of-time.md) |
+| 13. A troubled shore | A fast clock ends the holdback | fixed | [410](../410-a-hold-is-a-length-of-time.md) |
+| 13. A troubled shore | A burst of holds for absent boats delays a new one | fixed | [410](../410-a-hold-is-a-length-of-time.md) |
 | 13. A troubled shore | A stale shore undoes a restore's pause | fixed | [13.41](13.41-a-stale-shore-undoes-a-restore.md) |
+| 13. A troubled shore | A key that wants its PIN for each signature cannot sign | fixed |  |
 | 14. False all-clears | A rollback at another shore gives a false all clear | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
 | 14. False all-clears | A boat that lost a label is never unreverted | fixed | [14.2](14.2-a-boat-that-lost-its-label-is-dropped.md) |
-| 14. False all-clears | A restored shore drops a boat enrolled since the backup | partly fixed | [14.3](14.3-a-boat-that-the-roster-lacks.md) |
+| 14. False all-clears | A restored shore drops a boat enrolled since the backup | fixed | [14.3](14.3-a-boat-that-the-roster-lacks.md), [400](../400-the-fleet-is-shores-witness.md) |
+| 14. False all-clears | A replacement shore that starts late pages for old rollbacks | fixed | [400](../400-the-fleet-is-shores-witness.md) |
 | 14. False all-clears | A boat that loaded a version just before its rollback is not listed | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
 | 14. False all-clears | A hold that was replaced is called confirmed | fixed | [14.5](14.5-a-hold-is-called-confirmed.md) |
 | 14. False all-clears | A hold is called confirmed by a shore that never heard it | fixed | [14.5](14.5-a-hold-is-called-confirmed.md) |
@@ -393,6 +407,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a canary | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 14. False all-clears | A replacement shore pages for the rollbacks of forgotten releases | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 14. False all-clears | The fixed program calls itself 0.2.0 | fixed | [14.154](14.154-the-program-calls-itself-0.2.0.md) |
+| 14. False all-clears | A cloned boat is cleared by its twin | fixed | [421](../421-a-clone-stays-until-the-operator-ends-it.md) |
 | 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a label, or was rolled back | partly fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | fixed | [15.1](15.1-a-cut-off-shore-hides-a-recall.md) |
 | 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | fixed | [15.2](15.2-an-old-pause-is-shown-as-live.md) |
@@ -401,6 +416,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 15. The dashboard | A silent boat is called unhealthy | fixed | [15.5](15.5-a-silent-boat-is-called-unhealthy.md) |
 | 15. The dashboard | The question before a rollback does not name the track | fixed | [15.6](15.6-the-question-names-no-track.md) |
 | 15. The dashboard | Names are cut short, nobody can sign out, and several texts mislead | fixed | [15.7](15.7-small-faults-of-the-page.md) |
+| 15. The dashboard | After a rollback at a cut-off shore, the red button at another rolls back the good version | fixed | [470](../470-what-the-page-may-say.md) |
+| 15. The dashboard | A shore that starts while it is cut off is said not to answer | fixed | [470](../470-what-the-page-may-say.md) |
+| 15. The dashboard | A rollback at a cut-off shore loses its author, and the stage that it ended | fixed | [470](../470-what-the-page-may-say.md) |
+| 15. The dashboard | A silent boat is said to have got worse, and a refusal counts against the good version | fixed | [470](../470-what-the-page-may-say.md) |
+| 15. The dashboard | A track with no factory model is shown as running one | fixed | [470](../470-what-the-page-may-say.md) |
+| 15. The dashboard | A lost pause waits 30 s, a cut-off shore is said to follow, and entries and alerts name the wrong version | fixed | [470](../470-what-the-page-may-say.md) |
+| 15. The dashboard | One doubt is notified again and again, and a shore with only gateways pages for ever | fixed | [470](../470-what-the-page-may-say.md) |
 | 16. Backups and bundles | An API backup cannot be restored after a root rotation | fixed | [16.1](16.1-an-api-backup-after-a-root-rotation.md) |
 | 16. Backups and bundles | A backup passes a corrupt audit file | fixed | [16.2](16.2-a-backup-passes-a-corrupt-audit-file.md) |
 | 16. Backups and bundles | A backup lacks the API's certificate | fixed | [16.3](16.3-a-backup-lacks-the-apis-certificate.md) |
@@ -449,6 +471,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | `publish` signs a private key that is written as source code, or in base64 | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 17. Security | `publish` signs a key in wrapped base64 inside JSON, or in base64 of an archive | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 17. Security | `publish` signs a key whose base64 is written as strings of source code | fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
+| 17. Security | `publish` sends credentials through a link | fixed | [461](../461-secrets-and-what-is-left-out.md) |
+| 17. Security | `publish` sends the tokens of other services, and keys in JSON | fixed | [461](../461-secrets-and-what-is-left-out.md) |
+| 17. Security | An API backup has the webhook's address | fixed | [461](../461-secrets-and-what-is-left-out.md) |
 | 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
 | 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
 | 18. `fit` and `publish` | `fit` measures its error against the base | fixed | [18.3](18.3-the-error-is-measured-against-the-base.md) |
@@ -472,6 +497,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 18. `fit` and `publish` | `fit` pairs a narrow tensor with its own transpose, and changes its frozen weights | fixed | [18.144](18.144-a-narrow-tensor-is-paired-with-its-transpose.md) |
 | 18. `fit` and `publish` | `fit` rounds whole numbers above two billion | fixed | [18.145](18.145-fit-rounds-huge-whole-numbers.md) |
 | 18. `fit` and `publish` | A second model that was fitted to the same base passes for the first | fixed | [18.142](18.142-an-old-base-is-advised-after-a-fitted-release.md) |
+| 18. `fit` and `publish` | A release is signed without its only change | fixed | [461](../461-secrets-and-what-is-left-out.md) |
+| 18. `fit` and `publish` | `publish` signs weights that are partly NaN, empty, zeros, a web page or shorter than their graph says | fixed | [462](../462-ruined-weights.md) |
+| 18. `fit` and `publish` | A PyTorch file is read under only six endings | fixed | [462](../462-ruined-weights.md) |
 | 19. The backhaul | A rollback never reaches a gateway whose link fades | fixed | [19.1](19.1-a-rollback-never-reaches-a-fading-gateway.md) |
 | 19. The backhaul | A rollback waits behind forgotten manifests | fixed | [19.2](19.2-a-rollback-waits-behind-manifests.md) |
 | 19. The backhaul | An island behind a gateway never catches up | fixed | [19.3](19.3-an-island-never-catches-up.md) |
@@ -506,7 +534,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
 | 21. Rotations | A confirmed rollback at a cut-off shore lapses, though the audit log has it | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
-| 21. Rotations | Two fleets that were made with one HSM key take each other's records | open | [21.150](21.150-two-fleets-with-one-root-key.md) |
+| 21. Rotations | Two fleets that were made with one HSM key take each other's records | fixed | [21.150](21.150-two-fleets-with-one-root-key.md) |
 | 21. Rotations | The runbook's steps make a thief's version number permanent, so the fleet can never publish again | fixed | [21.2](21.2-a-rotation-keeps-a-thiefs-number.md) |
 | 21. Rotations | After the steps for a stolen `fleet/`, the stolen copy still gets every new model | fixed | [21.7](21.7-the-authorities-outlive-a-theft.md) |
 | 21. Rotations | A gateway whose clock is at 1970 hears no rollback | fixed | [19.11](19.11-a-gateway-at-1970-hears-no-rollback.md) |
@@ -528,10 +556,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 21. Rotations | `rotate root release` replaces a track's outside key whose file was moved | partly fixed | [21.38](21.38-a-tracks-outside-key-becomes-a-file.md) |
 | 21. Rotations | A skipped number makes `rotate` refuse a complete export | fixed | [21.40](21.40-a-skipped-number-blocks-a-rotation.md) |
 | 21. Rotations | A crew's rollback of a withdrawn version is forgotten if it comes home in an export | fixed | [21.50](21.50-a-rollback-in-an-export-is-forgotten.md) |
-| 21. Rotations | A gateway on 0.2.0 lets a revoked shore prove itself to the others | open | [21.51](21.51-a-revoked-shore-borrows-a-list.md) |
+| 21. Rotations | A gateway on 0.2.0 lets a revoked shore prove itself to the others | fixed | [21.51](21.51-a-revoked-shore-borrows-a-list.md), [411](../411-shores-meet-only-the-last-release.md) |
 | 21. Rotations | A number that was withdrawn after the export makes a later `rotate` refuse | partly fixed | [21.52](21.52-a-skipped-number-still-blocks-a-rotation.md) |
 | 21. Rotations | A restored shore's old order ends a confirmed hold | fixed | [21.60](21.60-a-backups-order-ends-a-hold.md) |
-| 21. Rotations | After a rotation, a cut-off shore's old order ends a confirmed hold | partly fixed | [21.151](21.151-a-cut-off-shores-old-order.md) |
+| 21. Rotations | After a rotation, a cut-off shore's old order ends a confirmed hold | fixed | [21.151](21.151-a-cut-off-shores-old-order.md), [410](../410-a-hold-is-a-length-of-time.md) |
 | 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | fixed | [22.1](22.1-a-slow-upload-is-cleared-away.md) |
 | 22. The API under strain | One token's pollers shut out another token's rollback from the same address | fixed | [22.2](22.2-pollers-shut-out-a-rollback.md) |
 | 22. The API under strain | A rollback that the caller has signed waits behind uploads, and is refused | fixed | [22.140](22.140-a-signed-rollback-waits-behind-uploads.md) |
@@ -561,9 +589,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 23. Limits | A relay can read or drop a boat's log | limit |  |
 | 23. Limits | Nothing expires, and no role has a threshold of keys | limit |  |
 | 23. Limits | Nothing ties two tracks' versions together | limit |  |
-| 23. Limits | The commands of 0.2.0 cannot read a shore that has a new kind of alert | limit | [23.150](23.150-old-commands-at-a-new-shore.md) |
+| 23. Limits | The commands of 0.2.0 cannot read a shore that has a new kind of alert | fixed | [23.150](23.150-old-commands-at-a-new-shore.md), [411](../411-shores-meet-only-the-last-release.md) |
 | 24. The radio's network | Listed neighbours that are away starve one that is there | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | Frames take the default route while the radio is down | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | `doctor` passes a radio that is in a bridge, has no address, or is sent to on another port | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | `doctor` gives up at a listed neighbour to which a routed mesh has no route | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
