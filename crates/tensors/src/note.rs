@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fmt::Write, ops::Range};
 
 use driftnet_release::{BLOCK_SIZE, Hash, LowRank, ModelSource, places};
 
-use crate::{Defect, Edit, Parsed, Tensor, extension, find, onnx, safetensors};
+use crate::{Defect, Edit, Parsed, Tensor, extension, find, onnx, parse, safetensors};
 
 /// The note's key in the metadata.
 pub(crate) const KEY: &str = "driftnet.fit";
@@ -34,7 +34,8 @@ pub struct FactorText {
 impl Note {
     /// The note of the first file that has one.
     pub fn of(model: &dyn ModelSource) -> Option<Self> {
-        let (_, place) = find(model).notes.pop_first()?;
+        let mut files = places(model.files()).filter(|(file, _)| Self::fits_in(&file.path));
+        let place = files.find_map(|(file, place)| parse(model, &file.path, &place).ok()?.note)?;
         let head = model.read(place.start..place.end.min(place.start + HEAD_SIZE)).ok()?;
         let mut fields = str::from_utf8(&head).ok()?.split(' ');
         let (base_index, base_weights) = (Hash::from_hex(fields.next()?)?, Hash::from_hex(fields.next()?)?);

@@ -250,10 +250,10 @@ fn what_health_prints_cannot_steer_the_terminal() {
     harbour.configure(
         "auk",
         r#"[detector]
-        health = "printf '\\033]0;0.93'""#,
+        health = "printf '\\033]0.93'""#,
     );
     let said = String::from_utf8(harbour.run("doctor --no-radio --config auk/driftnet.toml").stdout).unwrap();
-    assert!(said.contains(r"\u{1b}]0;0.93") && !said.contains('\x1b'), "{said:?}");
+    assert!(said.contains(r"\u{1b}]0.93") && !said.contains('\x1b'), "{said:?}");
 }
 
 #[test]

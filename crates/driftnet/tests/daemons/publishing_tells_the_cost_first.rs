@@ -44,14 +44,14 @@ fn a_malformed_model_file_is_published_only_with_yes() {
 fn tuned_weights_travel_as_differences() {
     let harbour = Harbour::running(&["auk"]);
     let mut weights = noise(7, 1_200_000);
-    // With this bit of its exponent clear, no float is NaN.
-    weights.iter_mut().skip(3).step_by(4).for_each(|high_byte| *high_byte &= !1);
     let mut sizes = Vec::new();
     for version in [2, 3] {
         weights.iter_mut().step_by(4).for_each(|low_byte| *low_byte ^= 1);
         harbour.write_model_with_head(version, 10);
         fs::write(harbour.path(format!("model{version}/w.safetensors")), safetensors(&weights)).unwrap();
-        let publish = format!("publish model{version} --version {version} --key fleet/release.key --json");
+        // Some of these random floats are NaN.
+        let publish =
+            format!("publish model{version} --version {version} --key fleet/release.key --json --yes");
         sizes.push(
             serde_json::from_str::<Value>(&harbour.at_shore(&publish)).unwrap()["delta_bytes"].as_u64(),
         );

@@ -246,12 +246,11 @@ fn a_backup_from_elsewhere_has_no_key_and_restores_once_the_keys_are_added() {
 
 #[test]
 fn a_backup_from_elsewhere_has_no_secret_of_the_routes_for_alerts_and_says_so() {
-    let mut harbour = Harbour::with_api(&["auk"]);
-    harbour.stop("shore", Signal::TERM);
-    let routes = "[notify]\nwebhook = 'http://127.0.0.1:9/unguessable'\ncommand = 'true unguessable'\n";
-    fs::write(harbour.path("shore/driftnet.toml"), harbour.read("shore/driftnet.toml") + "\n" + routes)
-        .unwrap();
-    harbour.start("shore");
+    let mut harbour = Harbour::new(&["auk"]);
+    let routes = "[notify]\nwebhook = 'http://127.0.0.1:9/unguessable'\ncommand = 'true unguessable'";
+    harbour.configure("shore", routes);
+    harbour.open_api("shore", "");
+    harbour.start_all();
     harbour.holder("ana", "admin").ok("backup copy");
     let found = Command::new("grep").args(["-rq", "unguessable"]).arg(harbour.path("copy")).status();
     assert_eq!(found.unwrap().code(), Some(1));
