@@ -6,6 +6,7 @@
 mod amendment;
 mod bounded;
 mod branch;
+mod checkpoint;
 mod chunk;
 mod code;
 mod declaration;
@@ -46,6 +47,7 @@ mod warrant;
 
 pub use amendment::{Amendment, Change, Keys};
 pub use branch::Branch;
+pub use checkpoint::{Checkpoint, Echo, EntryMark};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};

@@ -175,7 +175,9 @@ pub(super) fn remedy(alert: &Alert) -> &'static str {
         Alert::Shore { .. } => {
             "See to that shore, its etcd member and its link. `driftnet status` there says more"
         }
-        Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
+        Alert::Cloned { .. } => {
+            "Enrol one under a name of its own, and then give `driftnet resolve-clone` this name. If one is not yours, revoke the boat"
+        }
         Alert::Split => "See “The fleet has split” in the runbook",
         Alert::UnknownBoats => {
             "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
@@ -212,7 +214,7 @@ pub(super) fn trouble(alert: &Alert) -> String {
                 .into()
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
-        Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
+        Alert::Cloned { name, .. } => format!("two boats have run as {name}"),
         Alert::Split => "some boats follow amendments that contradict shore's, and may get no release".into(),
         Alert::UnknownBoats => "shore has heard of boats that its roster lacks, and cannot watch them".into(),
     }

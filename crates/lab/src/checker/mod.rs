@@ -2,10 +2,12 @@
 //! one boat's lines at a time against what was signed.
 
 mod alone;
+mod clones;
 mod disk;
 mod fallback;
 mod integrity;
 mod log;
+mod pauses;
 mod rollback;
 mod second;
 mod staging;
@@ -54,11 +56,15 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
 
 fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
     let Logs { boats, signed } = Logs::new(history);
-    let mut violations = Vec::new();
+    let mut violations = pauses::check(track, history);
     for (&boat, log) in &boats {
         let breaches = [
             integrity::check(log, &signed),
-            rollback::check(log, &boats),
+            [
+                rollback::check(log, &boats),
+                if track.is_default() { clones::check(log, &boats) } else { Vec::new() },
+            ]
+            .concat(),
             fallback::check(is_shore(history, boat), log),
             staging::check(boat, log, &signed),
         ];

@@ -55,6 +55,12 @@ pub enum Action {
         #[serde(default)]
         may_be_refused: bool,
     },
+    PauseRollout {
+        version: Version,
+        via: Option<Boats>,
+        #[serde(default)]
+        may_be_refused: bool,
+    },
     ResumeRollout {
         version: Version,
         via: Option<Boats>,
@@ -159,6 +165,17 @@ pub enum Action {
         boats: Boats,
         place: Option<Site>,
     },
+    CopyData {
+        boats: Boats,
+        from: String,
+    },
+    Clone {
+        boats: Boats,
+        onto: String,
+    },
+    LoseClone {
+        boats: Boats,
+    },
     Rot {
         boats: Boats,
         what: Rot,
@@ -262,6 +279,7 @@ impl Action {
         match self {
             Self::Publish(Publish { via, may_be_refused, .. })
             | Self::Rollout { via, may_be_refused, .. }
+            | Self::PauseRollout { via, may_be_refused, .. }
             | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
             Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
@@ -274,6 +292,7 @@ impl Action {
         match self {
             Self::Publish(_)
             | Self::Rollout { .. }
+            | Self::PauseRollout { .. }
             | Self::ResumeRollout { .. }
             | Self::Stage { .. }
             | Self::Rollback { .. }
@@ -298,6 +317,9 @@ impl Action {
             | Self::Snapshot { boats }
             | Self::Restore { boats, .. }
             | Self::Wipe { boats, .. }
+            | Self::CopyData { boats, .. }
+            | Self::Clone { boats, .. }
+            | Self::LoseClone { boats }
             | Self::Rot { boats, .. }
             | Self::FillDisk { boats }
             | Self::FreeDisk { boats }

@@ -3,10 +3,12 @@
 //!
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
+mod copies;
 mod drawn;
 mod exceptions;
 mod fleet;
 mod history;
+mod images;
 mod other_traffic;
 mod shores;
 mod story;
@@ -51,6 +53,8 @@ pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const MIXED: u64 = 3_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
+/// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
+pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
 /// These seeds also draw other traffic.
 pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 
@@ -123,6 +127,23 @@ fn later_tactic(seed: u64) -> Option<Tactic> {
     }
 }
 
+/// Puts whatever events `draw` gives before each event up to the end of the faults, and `last` after that.
+fn before_the_calm(scenario: &str, mut draw: impl FnMut() -> Option<String>, last: &str) -> String {
+    let lines: Vec<_> = scenario.split_inclusive('\n').collect();
+    let ends_the_faults = |line: &&str| line.contains("'destroy'") || line.contains("['all', 'shore']");
+    let last_fault = lines.iter().rposition(ends_the_faults).expect("every story ends its faults");
+    let (faulty, calm) = lines.split_at(last_fault + 1);
+    let mut text = String::new();
+    for line in faulty {
+        // `same` names the boats of the event just before, so nothing may come between the two.
+        if line.contains("do = ") && !line.contains("'same'") {
+            text.extend(draw());
+        }
+        text += line;
+    }
+    text + last + &calm.concat()
+}
+
 struct Draw {
     seed: u64,
     scenario: String,
@@ -135,6 +156,8 @@ impl Draw {
         let mixes_in = |part, one_in| seed >= MIXED && dice(seed, part, 1).random_ratio(1, one_in);
         let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
             shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
+        } else if IMAGES.contains(&seed) {
+            images::tell(&mut fleet, dice(seed, "swarm's images", 0))
         } else if LONG.contains(&seed) {
             history::tell(&mut fleet, dice(seed, "swarm's history", 0))
         } else {
@@ -143,15 +166,24 @@ impl Draw {
             }
             story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed))
         };
-        let Fleet { model, stations, radio, positions, .. } = fleet;
+        let Fleet { boats, model, stations, radio, mut positions, .. } = fleet;
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
         if SHARED_AIR.contains(&seed) {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
         }
-        if TRACKS.contains(&seed) || mixes_in("swarm's tracks", 3) {
+        if TRACKS.contains(&seed)
+            || IMAGES.contains(&seed) && seed.is_multiple_of(2)
+            || mixes_in("swarm's tracks", 3)
+        {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
+        }
+        if mixes_in("swarm's copied folders", 3) {
+            scenario = copies::add_copied_folders(&scenario, boats, dice(seed, "swarm's copied folders", 0));
+        }
+        if mixes_in("swarm's clone", 4) {
+            scenario = copies::add_clone(&scenario, boats, &mut positions, dice(seed, "swarm's clone", 0));
         }
         if mixes_in("swarm's weather", 2) {
             scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));

@@ -158,8 +158,10 @@ fn with_no_sound_copy_a_boat_holds_itself_until_shore_can_repeat_the_order() {
     let damaged = || {
         let mut boat = Bench::new();
         left_after(&mut boat, &order);
-        std::fs::remove_file(boat.path("shore-hold")).unwrap();
-        std::fs::write(boat.path("shore-hold"), "rot").unwrap();
+        for copy in ["shore-hold", driftnet_store::SERVICE_RECORD] {
+            std::fs::remove_file(boat.path(copy)).unwrap();
+            std::fs::write(boat.path(copy), "rot").unwrap();
+        }
         boat.restart()
     };
     let mut boat = damaged();
@@ -281,9 +283,7 @@ fn a_hold_that_shore_repeats_before_the_second_place_has_answered_keeps_its_vers
     assert_eq!(held_on_with_a_second_place_late_by(5), Some(2));
 }
 
-/// A known issue: journal/bugs/2.121-an-ended-lease-caps-a-hold.md.
 #[test]
-#[should_panic(expected = "it is held on the older version")]
 fn and_so_does_one_whose_second_place_takes_minutes() {
     assert!(held_on_with_a_second_place_late_by(120) == Some(2), "it is held on the older version");
 }

@@ -19,8 +19,12 @@ pub struct FleetView {
     pub track: TrackName,
     /// When the view was taken, by the clock that dates the audit log.
     pub unix_s: u64,
-    /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
+    /// False after a start, until records have been compared with a boat and enough have answered the roll call. Only
+    /// rollbacks are signed meanwhile.
     pub recovered: bool,
+    /// No boat has said that it holds a checkpoint of the last order, so an old copy of shore could lose that unnoticed.
+    #[serde(default)]
+    pub no_boat_knows_last_order: bool,
     /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
     pub restored: bool,
     /// Why all of this may be old, if it may. Shore then signs no stage and takes no new release.
@@ -50,6 +54,11 @@ pub struct FleetView {
 }
 
 impl FleetView {
+    /// Whether two boats have this one's name, so that its reports speak for neither.
+    pub fn is_cloned(&self, boat: BoatId) -> bool {
+        self.alerts.iter().any(|alert| matches!(alert, Alert::Cloned { boat: cloned, .. } if *cloned == boat))
+    }
+
     /// How many hops deep the fleet is, by its reports. A boat can claim any number, so the deepest few are left out.
     pub fn depth(&self) -> u8 {
         let reported = self.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.hops));
