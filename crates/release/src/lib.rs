@@ -9,6 +9,7 @@ mod branch;
 mod checkpoint;
 mod chunk;
 mod code;
+mod crossing;
 mod declaration;
 mod delta;
 mod description;
@@ -50,6 +51,7 @@ pub use branch::Branch;
 pub use checkpoint::{Checkpoint, Echo, EntryMark};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
+pub use crossing::{Crossing, Omission};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};
 pub use delta::{
     Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,

@@ -55,12 +55,14 @@ pub struct NewFleet {
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
+    parts: super::model_parts::Parts,
+    #[command(flatten)]
     keys: NewKeys,
 }
 
 impl NewFleet {
     pub fn run(self, format: Format) -> Result<()> {
-        let model = NewModel::open(&self.model)?;
+        let model = NewModel::open(&self.model, &self.parts)?;
         model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
         let (folder, used) = (DraftFolder::new(&self.fleet)?, &mut UsedKeys::default());
@@ -238,11 +240,7 @@ impl Fleet {
 
     /// The shore station's own key. Through it, this folder opens each new frame key as any station does.
     pub fn shore_key(&self) -> Result<Secret<role::Boat>> {
-        let named = self.trust().changes().rev().find_map(|change| match change {
-            Change::Revoke { shore, .. } => Some(shore),
-            _ => None,
-        });
-        match named.map(|key| identity::find_key(&self.folder, key)).transpose()? {
+        match self.trust().shore_key().map(|key| identity::find_key(&self.folder, &key)).transpose()? {
             None => identity::read_station_key(&self.folder),
             Some(Key::Secret(key)) => Ok(*key),
             Some(Key::Outside(_)) => bail!("a station's own key must be a secret in a file"),

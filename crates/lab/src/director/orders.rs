@@ -153,8 +153,8 @@ fn tells_of(entry: &Entry, order: &Action) -> bool {
         ) if signed == percent => *version,
         // A restore pauses every rollout.
         (AuditAction::Restored, Action::PauseRollout { .. }) => return true,
-        (AuditAction::Held { .. }, Action::Hold { .. })
-        | (AuditAction::AskedForLogs { .. }, Action::Logs { .. }) => return true,
+        (AuditAction::Held { .. }, Action::Hold { .. }) => return !entry.repeats_a_hold(),
+        (AuditAction::AskedForLogs { .. }, Action::Logs { .. }) => return true,
         _ => return false,
     };
     entry.version.0 == version

@@ -60,6 +60,7 @@ fn settings(Scenario { fleet, radio, chart, .. }: &Scenario) -> Vec<(&'static st
         ("radios", "corruption", radio.corrupt.0 > 0.0),
         ("radios", "cap", radio.share.is_some()),
         ("radios", "other traffic", radio.other_traffic.is_on()),
+        ("stations", "wall clock", fleet.shore_keeps_time),
         ("stations", "no gnss", !fleet.gnss),
         ("stations", "processor time", fleet.decode.0 > 0),
         ("stations", "slow disk", fleet.disk.0 <= 1_000_000),

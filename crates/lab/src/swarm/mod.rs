@@ -8,6 +8,7 @@ mod drawn;
 mod exceptions;
 mod fleet;
 mod history;
+mod holds;
 mod images;
 mod other_traffic;
 mod shores;
@@ -49,7 +50,7 @@ pub const WIDE: u64 = 1_000_000;
 pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
 /// These seeds draw several shores, and faults only at those.
 pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
-/// Each seed from this one on may draw tracks, several shores and weather, in any combination.
+/// Each seed from this one on may draw tracks, several shores, weather, holds and jumps of the clock, in any combination.
 pub const MIXED: u64 = 3_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
@@ -187,6 +188,14 @@ impl Draw {
         }
         if mixes_in("swarm's weather", 2) {
             scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));
+        }
+        if mixes_in("swarm's holds", 2) {
+            scenario = holds::add_holds(&scenario, dice(seed, "swarm's holds", 0));
+        }
+        if mixes_in("swarm's clocks", 2) {
+            let names = positions.lines().filter_map(|row| row.split(',').next());
+            let shores = Vec::from_iter(names.filter(|name| name.starts_with("shore")));
+            scenario = holds::add_jumps(&scenario, &shores, dice(seed, "swarm's clocks", 0));
         }
         Self { seed, scenario, positions }
     }

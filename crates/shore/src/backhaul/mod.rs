@@ -23,7 +23,7 @@ use driftnet_release::{BoatId, Part};
 pub use self::message::{Message, Priority};
 use self::{chunks::Exchange, proof::Proof, records::Records, summaries::Summaries};
 pub(crate) use self::{
-    message::{ArchiveMessage, Body, ClockReading, PIECE, Standing},
+    message::{ArchiveMessage, Body, PIECE, Standing},
     records::{fingerprint, in_verifiable_order},
 };
 use crate::timers::{ADVERT_INTERVAL, HELLO_INTERVAL};
@@ -65,6 +65,7 @@ pub(crate) struct Backhaul {
 #[derive(Default)]
 struct Peer {
     standing: Option<Standing>,
+    hellos: u8,
     records: Records,
     summaries: Summaries,
     /// The last digest that the peer has sent, and the last that it has been sent.
@@ -116,6 +117,12 @@ impl Backhaul {
         self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.standing.as_ref()?)))
     }
 
+    /// The name of a connected shore that runs a release before 0.3.0. Any later one sends a digest with its first hello.
+    pub fn outdated_shore(&self) -> Option<&str> {
+        let mut outdated = self.peers.values().filter(|peer| peer.hellos > 2 && peer.digest.is_none());
+        outdated.find_map(|peer| Some(peer.standing.as_ref()?.name.as_str()))
+    }
+
     pub fn is_hello_due(&self, now: Time) -> bool {
         now >= self.hello.1
     }
@@ -144,6 +151,7 @@ impl Backhaul {
         let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::WantFrom(..));
         match body {
             Body::Hello(standing) => {
+                peer.hellos = peer.hellos.saturating_add(1);
                 let lacks_majority = peer.standing.as_ref().is_some_and(|it| it.lacks_majority);
                 peer.standing =
                     standing.filter(|_| from.is_shore()).map(|it| Standing { lacks_majority, ..it });
@@ -161,7 +169,6 @@ impl Backhaul {
             Body::RollCall(heard) => node.hear_roll_call(&heard),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
-                peer.proof.iter_mut().for_each(|it| it.handle_list(node.ledgers().trust(), &bytes));
                 node.flood_list(&bytes);
                 peer.missing_list = bytes;
             }
@@ -187,7 +194,8 @@ impl Backhaul {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
             // Only one of several shores has a use for these, and takes them before they get here.
-            Body::Archive(_) | Body::Revoked(_) | Body::Clock(_) => {}
+            Body::Archive(_) | Body::Revoked(_) | Body::Countdowns(_) => {}
+            Body::Clock => {}
         }
         needs_review
     }

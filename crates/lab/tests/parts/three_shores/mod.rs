@@ -32,6 +32,8 @@ pub struct ThreeShores {
     pub log: SharedLog,
     /// Whether the first shore is still the one that the fleet began with.
     pub has_founder: bool,
+    /// This shore sends no digests, like one from before 0.3.0.
+    pub outdated: Option<usize>,
     /// A shore that loses the log just as it writes to it, and so never learns whether the write was taken.
     pub loses_its_answer: Option<usize>,
     reach: [Reach; 3],
@@ -67,6 +69,7 @@ impl ThreeShores {
             shores,
             log: SharedLog::default(),
             has_founder: true,
+            outdated: None,
             loses_its_answer: None,
             reach: [Reach::Off; 3],
             links: BTreeSet::new(),
@@ -167,6 +170,8 @@ impl ThreeShores {
 
     fn carry_one(&mut self, from: usize, output: Output) {
         match output {
+            Output::Send(_, message)
+                if self.outdated == Some(from) && format!("{message:?}").contains("Digest(") => {}
             Output::Send(to, message) => {
                 if let Some(to) = ALL.into_iter().find(|&it| id(it) == to && self.links.contains(&(from, it)))
                 {

@@ -25,6 +25,7 @@ use driftnet_release::{BoatId, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::exposure::{Exposures, Runners};
+pub(crate) use self::instructions::{Counted, StandingHold};
 pub(crate) use self::own_stages::{OwnStage, OwnStages};
 use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,

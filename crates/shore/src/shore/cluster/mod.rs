@@ -6,13 +6,12 @@
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
 //! - `reads`, `vouching`: how a shore proves that it has read the shared log, and that the log itself lacks nothing.
-//! - `company`, `clocks`: the other shores that are known, and the one clock that they all go by.
+//! - `company`: the other shores that are known.
 //! - `charge`: which shore leads, judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
 mod archives;
 mod charge;
-mod clocks;
 mod company;
 mod confirming;
 mod orders;
@@ -58,7 +57,6 @@ pub(crate) struct Cluster {
     vouching: vouching::Vouching,
     charge: charge::Charge,
     company: company::Company,
-    clocks: clocks::Clocks,
     /// The longest log that a connected shore has told of.
     longest_heard: u64,
     /// Whether this shore asks for the lead.
@@ -99,8 +97,8 @@ impl Shore {
                 self.handle_revoked(from, note);
                 true
             }
-            (Input::Message(from, Message(Body::Clock(reading))), Some(_)) if from.is_shore() => {
-                return self.handle_clock(from, reading);
+            (Input::Message(from, Message(Body::Countdowns(counts))), Some(_)) if from.is_shore() => {
+                return self.counting.countdowns.merge(now, counts);
             }
             (input, cluster) => {
                 match (&input, cluster) {
@@ -129,7 +127,13 @@ impl Shore {
         self.drop_own_draft_after_failure();
         self.backhaul.poll_output().or_else(|| {
             let cluster = self.cluster.as_mut()?;
-            cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
+            let request = cluster.log.poll_request(self.now, cluster.wants_lead)?;
+            // Nothing can keep that shore out of etcd, and it would misread what this one writes there.
+            let Some(name) = self.backhaul.outdated_shore() else { return Some(Output::Log(request)) };
+            cluster.log.handle_failure(format!(
+                "{name} runs a release of Driftnet that is too old to share a log with; install 0.3.0 or later there, or stop it"
+            ));
+            None
         })
     }
 
@@ -146,7 +150,6 @@ impl Shore {
             {
                 cluster.log.read_now();
             }
-            self.review_clock();
             self.found_log_again_if_lost();
             self.review_vouching();
             self.review_charge();

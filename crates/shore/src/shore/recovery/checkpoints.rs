@@ -15,7 +15,7 @@ use driftnet_release::Checkpoint;
 
 use crate::{
     findings::Unproven,
-    log::{Entry, Revision},
+    log::{AuditAction, Entry, Revision},
     shore::Shore,
 };
 
@@ -25,6 +25,8 @@ pub(super) struct Comparison {
     of: (Revision, Option<Bytes>),
     /// When that checkpoint came.
     heard_at: Time,
+    is_in_log: bool,
+    /// It is not, and no restore under way explains that.
     lacks_an_entry: bool,
     lacks_a_revocation: bool,
     has_later_orders: bool,
@@ -35,6 +37,7 @@ pub(super) struct Comparison {
 impl Shore {
     pub(crate) fn review_checkpoint(&mut self) {
         self.compare_with_checkpoint();
+        self.note_last_hold();
         if !self.recovery.comparison.lacks_an_entry {
             return self.sign_checkpoint_if_due();
         }
@@ -46,6 +49,7 @@ impl Shore {
         };
         // An entry that is on its way to the disk may be the very one.
         if must_restore && !self.node.is_saving() {
+            self.note_last_hold();
             self.enter_restore();
             // What shore has in memory may be as old as its log. A new boot has every boat report again.
             self.recovery.note_no_restore(self.now);
@@ -63,10 +67,12 @@ impl Shore {
             return;
         }
         let newest = self.node.checkpoint();
-        let lacking = newest.filter(|it| !self.log.accounts_for(it) && !self.is_catching_up_with(it));
+        let is_in_log = newest.is_none_or(|it| self.log.accounts_for(it));
+        let lacking = newest.filter(|it| !is_in_log && !self.is_catching_up_with(it));
         self.recovery.comparison = Comparison {
             of: (self.revision, signed.cloned()),
             heard_at: if is_new { self.now } else { last.heard_at },
+            is_in_log,
             lacks_an_entry: lacking.is_some(),
             lacks_a_revocation: lacking.and_then(|it| it.last_revocation).is_some_and(|it| !self.log.has(it)),
             has_later_orders: self.log.has_orders_after(newest.and_then(|it| it.last_entry)),
@@ -74,6 +80,15 @@ impl Shore {
         };
         if is_new && self.recovery.comparison.lacks_an_entry {
             self.read_shared_log_now();
+        }
+    }
+
+    /// A shore that merely lags has lost no number.
+    fn note_last_hold(&mut self) {
+        let lags = self.awaits_second_place()
+            || self.recovery.comparison.lacks_an_entry && self.overtaken().is_none();
+        if let Some(number) = self.node.checkpoint().filter(|_| !lags).map(|it| it.last_hold) {
+            self.note_hold_number(number, self.recovery.comparison.is_in_log);
         }
     }
 
@@ -129,10 +144,14 @@ impl Shore {
                 .last_revocation()
                 .or(newest.last_revocation.filter(|&it| self.log.has(it))),
             last_boat: last_boat.max(newest.last_boat),
-            last_hold: newest.last_hold,
+            last_hold: self.last_hold_number(),
         };
         let signed = checkpoint.sign(key, trust);
         self.node.keep_checkpoint(&signed);
+        let last = self.log.entries().last().map(|it| &it.action);
+        if matches!(last, Some(AuditAction::Paused | AuditAction::TokenRevoked { .. })) {
+            self.seek_echo_for_checkpoint();
+        }
         self.compare_with_checkpoint();
     }
 }

@@ -21,7 +21,6 @@ enum Move {
     Sign(Step),
     End(Ending),
     LookAgain,
-    RepeatPause,
 }
 
 impl Shore {
@@ -47,7 +46,6 @@ impl Shore {
                 self.look_at = self.now;
                 self.node.review_now(self.now);
             }
-            Some(Move::RepeatPause) => self.audit(version, AuditAction::Paused, None),
             None => {}
         }
     }
@@ -57,7 +55,7 @@ impl Shore {
             return Some(Move::End(ending));
         }
         if rollout.paused {
-            return self.state.track(self.track).steering.is_pause_disputed.then_some(Move::RepeatPause);
+            return None;
         }
         let ledger = self.node.ledger_of(self.track);
         let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
@@ -118,12 +116,6 @@ impl Shore {
             Picks::keep(names, &among(&roster, stage), |_| false);
         }
         Some(Step::ending_holdback(stage, &settings))
-    }
-
-    /// How much longer a release's newest stage holds boats back. `None` if it holds none.
-    pub(crate) fn hold_back_left_s(&self, stage: &Stage) -> Option<u32> {
-        let until = stage.plan.signed_at.0.saturating_add(stage.hold_back_s);
-        (!stage.plan.lots.held.is_empty()).then(|| until.saturating_sub(self.verdict_clock().0))
     }
 
     /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
