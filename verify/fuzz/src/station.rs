@@ -93,6 +93,7 @@ impl Station {
             is_unsettled: false,
             from_second: None,
             second_is_unread: false,
+            shores_checkpoint: [None, None],
             second_is_blank: false,
         }
     }
