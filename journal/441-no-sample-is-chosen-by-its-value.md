@@ -40,8 +40,9 @@ No sample counts during `check`. A control in its check was compared by the samp
 boat measured. It also had no chance to fail `health`, and nor had one that had just reverted: "26 of 105 drawn by lot each had a failed health check".
 
 A boat is now left out of a comparison of metrics if it has a gap of 20 seconds in the span. The bound is in seconds, and not in slots, so that one late
-sample in a short soak excludes nobody. A control with such a gap and no faults is left out of the comparison of recent faults. That does depend on a
-value, but only in the release's favour.
+sample in a short soak excludes nobody. A control with no faults is left out of the comparison of recent faults if the drawn boat had one during its gap. That does depend on a
+value, but only in the release's favour. Our first rule left out a control for any gap. A boat that has just started has one for four minutes, so we narrowed it. We did that to mend a slow
+recall of crashing boats, which proved to have another cause. The narrower rule is in the fresh counts, and was not counted alone.
 
 **What is left.** Weather that changes during a boat's own `check` looks like a fall at its switch. If that happens to a twentieth of the fleet, the rule
 for such falls recalls a good release (story 76 of seed 1, among 900 boats). Refusing to date those falls would blind the rule in every fleet with a slow `check`.

@@ -43,10 +43,13 @@ seemed to have none. Noise is estimated from the steps between slots, less the t
 Fewer than four steps now count for more, in proportion. That changed no count of the random stories, whose boats have long histories. The revert also no longer picks a high sample for the baseline
 ([441](441-no-sample-is-chosen-by-its-value.md)). The seed passes with both, and we did not try them apart.
 
-## Two more that the stories showed
+## Three more that the stories showed
 
 When a newer release was rolled back, its boats left the count of those that had run the older one until they reported again. For that moment, nine held-back boats in a storm were "two thirds of its boats", and
 the older release was recalled too. They now stay in the count.
 
 The last boat on a version can recall it alone, if the rest left without a good soak. Counting those too mended two stories, but it broke `boats_that_left_a_version_with_no_good_soak_do_not_speak_for_it`,
 which is as true a story. We took it out again.
+
+The bar for a run of tosses rose with the age of its youngest group. Once returning islands had tosses, one of them reset the bar for the whole fleet, and power cuts recalled a good release
+(story 7 of `--random --seed 7`). The median age mended that, but missed three more sick releases among 30 boats. The lower quartile mends it and misses no more.

@@ -223,7 +223,9 @@ impl<'a> Group<'a> {
                     is_exposed && has_settled && heard.has_stopped_measuring(self.stage, span),
                 )));
             }
-            Subject::Fault(Fault::Recent) if index > 0 && !self.is_held => !heard.was_idle(&span),
+            Subject::Fault(Fault::Recent) if index > 0 && !self.is_held => {
+                !self.members[0].heard().is_some_and(|drawn| heard.sat_out_a_fault_of(drawn, &span))
+            }
             Subject::Fault(_) => true,
         };
         is_comparable.then(|| subject.change(heard, self.stage, span))?

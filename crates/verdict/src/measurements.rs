@@ -269,10 +269,13 @@ impl Measurements {
         gaps_s.any(|gap_s| gap_s >= LONGEST_SLOT_S.into())
     }
 
-    /// Whether the boat has no faults in the span, but may have had none only because it was not measuring.
-    pub(crate) fn was_idle(&self, span: &Range<i64>) -> bool {
+    /// Whether the boat has no faults in the span, but was not measuring when the `other` had one, and so could not share it.
+    pub(crate) fn sat_out_a_fault_of(&self, other: &Self, span: &Range<i64>) -> bool {
+        let slots = span.clone().step_by(other.slot_s() as usize).map(|start| start..start + other.slot_s());
+        let mut faulty = slots.filter(|slot| other.faults(slot.clone()) > 0.0);
         self.faults(span.clone()) == 0.0
             && !self.series.is_empty()
+            && faulty.any(|slot| self.series.iter().all(|it| self.mean(it.metric, slot.clone()).is_none()))
             && self.series.iter().all(|it| self.has_a_gap(it.metric, span))
     }
 
