@@ -81,6 +81,7 @@ pub enum Happening {
         time: Span,
     },
     Rotate,
+    Vouch,
     Revoke,
     Cut,
     Heal,

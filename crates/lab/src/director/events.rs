@@ -216,6 +216,9 @@ impl Director<'_> {
             Action::Rotate {} => {
                 return fleet.rotate(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Rotate));
             }
+            Action::Vouch {} => {
+                return fleet.vouch(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Vouch));
+            }
             Action::Revoke { .. } => fleet.revoke(self.first_shore(), &chosen).map(|()| Happening::Revoke)?,
             Action::CutBackhaul { .. } => {
                 fleet.set_backhaul_side(&chosen, index + 1);

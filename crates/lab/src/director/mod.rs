@@ -111,6 +111,11 @@ pub trait Fleet {
         bail!("only `sim` can rotate keys")
     }
 
+    /// Lets a shore that was restored or replaced go on without the word of most boats.
+    fn vouch(&mut self, _via: Station) -> Result<()> {
+        bail!("only `sim` can vouch for a shore")
+    }
+
     /// Orders a hold, or asks for logs.
     fn instruct(&mut self, _given: Given, _order: driftnet_shore::Order) -> Result<()> {
         bail!("only `sim` can hold boats, or fetch their logs")

@@ -91,6 +91,8 @@ pub enum Action {
         via: Option<Boats>,
     },
     Rotate {},
+    /// The operator's word that a restored or replaced shore lacks nothing.
+    Vouch {},
     Revoke {
         boats: Boats,
     },
@@ -296,7 +298,8 @@ impl Action {
             | Self::ResumeRollout { .. }
             | Self::Stage { .. }
             | Self::Rollback { .. }
-            | Self::Rotate {} => None,
+            | Self::Rotate {}
+            | Self::Vouch {} => None,
             Self::Heal { boats, .. }
             | Self::HealBackhaul { boats }
             | Self::Radio { boats, .. }

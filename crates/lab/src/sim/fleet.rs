@@ -345,6 +345,11 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn vouch(&mut self, via: Station) -> Result<()> {
+        self.disturb(via).0.errands.add(Errand::Order(Default::default(), Order::Vouch), None);
+        Ok(())
+    }
+
     fn instruct(&mut self, given: Given, order: Order) -> Result<()> {
         self.disturb(given.via).0.errands.add(Errand::Order(Default::default(), order), Some(given));
         Ok(())

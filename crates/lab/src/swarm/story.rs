@@ -220,10 +220,20 @@ impl Story<'_> {
         self.then(&format!("'radio', loss = {}, boats = ['all', 'shore']", self.fleet.loss));
     }
 
+    /// A shore that has lost its past waits for most boats, and the honest ones may be no more than half.
+    fn needs_the_operators_word(&self) -> bool {
+        let befell_shore = |fault| self.events.contains(&format!("'{fault}', boats = 'shore'"));
+        self.fleet.pirates >= self.fleet.boats && ["wipe", "restore"].into_iter().any(befell_shore)
+    }
+
     /// One more release, which every boat must come to run whatever the lab makes of the others.
     fn last_word(&mut self) -> Version {
         let version = self.newest() + 1;
-        self.after(120_000, &format!("'publish', version = {version}, delta = '20kB', base = 1"));
+        let mut wait = 120_000;
+        if self.needs_the_operators_word() {
+            self.after(std::mem::take(&mut wait), "'vouch'");
+        }
+        self.after(wait, &format!("'publish', version = {version}, delta = '20kB', base = 1"));
         self.after(0, &format!("'stage', version = {version}, percent = 100"));
         version
     }
