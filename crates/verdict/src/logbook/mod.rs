@@ -369,17 +369,17 @@ impl Logbook {
         let span_s = self.memory().as_secs() as u32;
         let is_ageing = self.ran_s(self.saved_at) < self.role.soak_s && self.loaded_at.is_some()
             || !self.saved.crashes_ago_s.is_empty();
-        // Early in a start they are saved whenever the uptime has doubled, or short runs would add up to no time at all.
+        // Early in a start they are saved whenever the uptime has grown by half, or short runs would add up to too little.
         let usual = seconds((self.role.soak_s / 10).max(self.slot_s()).into());
-        let is_stale =
-            is_ageing && now - self.saved_at >= (self.saved_at - self.started_at).clamp(seconds(1), usual);
+        let gap_after = |save: Time| ((save - self.started_at) / 2).clamp(seconds(1), usual);
+        let is_stale = is_ageing && now - self.saved_at >= gap_after(self.saved_at);
         if !std::mem::take(&mut self.has_changed) && !is_stale {
             return None;
         }
         self.saved_at = now;
         self.saved.crashes_ago_s.retain(|ago| ago.saturating_add(since_start) < span_s);
         // If this is the last save before a crash, the crash comes about halfway to the next.
-        let until_crash_s = since_start + since_start.min(usual.as_secs() as u32) / 2;
+        let until_crash_s = (now - self.started_at + gap_after(now) / 2).as_secs_f64().round() as u32;
         let crashes_ago_s = self.saved.crashes_ago_s.iter().map(|ago| ago + until_crash_s).collect();
         Some(Saved { ran_s: self.ran_s(now), crashes_ago_s, ..self.saved.clone() })
     }
