@@ -1,5 +1,7 @@
 //! Which boats belong to the fleet. Only shore needs the list.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +53,20 @@ impl Roster {
     /// These boats and those enrolled since, whether or not they have been revoked.
     pub fn ever_enrolled<'a>(&'a self, trust: &'a Trust) -> impl Iterator<Item = &'a Member> {
         self.boats.iter().chain(recruits(trust))
+    }
+
+    /// A boat that the amendments reckon with, and that neither they nor this roster have enrolled. The roster is then older
+    /// than the one beside which they were signed.
+    pub fn first_lacking(&self, trust: &Trust) -> Option<BoatId> {
+        let known: BTreeSet<_> = self.ever_enrolled(trust).map(|boat| boat.id).collect();
+        let named = trust.changes().flat_map(|change| match change {
+            Change::Revoke { boats, frame_key, .. } => frame_key.stations().chain(boats.clone()).collect(),
+            Change::Enrol { boats, .. } => Vec::from_iter(boats.iter().map(|boat| boat.id)),
+            Change::Rotate(_) => Vec::new(),
+        });
+        // Numbers are given in order.
+        let highest = named.filter(|id| !id.is_shore()).max()?;
+        (1..=highest.0).map(BoatId).find(|id| !known.contains(id))
     }
 
     /// The fleet as it is now.

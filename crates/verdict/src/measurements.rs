@@ -258,7 +258,8 @@ impl Measurements {
     }
 
     /// Whether the boat has no value of the metric for a stretch of the span, as happens during a `check`. Its mean is
-    /// then of other weather than its neighbours'. A sample that is merely late makes no gap.
+    /// then of other weather than its neighbours'. A sample that is merely late makes no gap, nor does a `health` that is
+    /// always slow.
     pub(crate) fn has_a_gap(&self, metric: Tag, span: &Range<i64>) -> bool {
         let slots = self.series(metric).map_or(&[][..], |series| &series.slots);
         let mut gaps_s = self.slots_in(span.clone()).scan(0, |gap_s, (slot, _)| {
@@ -266,7 +267,10 @@ impl Measurements {
             *gap_s = if is_empty { *gap_s + self.slot_s() } else { 0 };
             Some(*gap_s)
         });
-        gaps_s.any(|gap_s| gap_s >= LONGEST_SLOT_S.into())
+        let mut pauses = Vec::from_iter(slots.split(|&byte| byte != Series::NO_VALUE).map(<[_]>::len));
+        pauses.sort_unstable();
+        let usual_s = pauses.iter().rev().nth(1).map_or(0, |&slots| slots as i64 * self.slot_s());
+        gaps_s.any(|gap_s| gap_s >= LONGEST_SLOT_S.into() && gap_s > 2 * usual_s)
     }
 
     /// Whether the boat has no faults in the span, but was not measuring when the `other` had one, and so could not share it.

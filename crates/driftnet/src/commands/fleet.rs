@@ -227,7 +227,16 @@ impl Fleet {
     }
 
     pub fn roster(&self) -> Result<Verified<Roster>> {
-        identity::read_roster(&self.folder, self.trust())
+        let roster = identity::read_roster(&self.folder, self.trust())?;
+        // An enrolment before the first amendment leaves no record from which an old copy could catch up.
+        if let Some(BoatId(number)) = roster.first_lacking(self.trust()) {
+            bail!(
+                "{} is older than the fleet's amendments, and lacks boat number {number}; put the one from shore's identity \
+                 folder in its place",
+                identity::roster_path(&self.folder).display()
+            );
+        }
+        Ok(roster)
     }
 
     pub fn root_key(&self) -> Result<Key<role::Root>> {

@@ -47,6 +47,25 @@ fn a_restored_shore_takes_no_release_by_api_until_the_operator_vouches() {
 }
 
 #[test]
+fn a_lone_shore_that_no_boat_has_answered_exports_nothing_to_build_on() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.wait_until("shore has saved a checkpoint", || harbour.path("shore/data/checkpoint").exists());
+    harbour.stop("auk", Signal::KILL);
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    assert_eq!(doubt(&harbour), "unanswered");
+    assert!(harbour.warnings(&format!("export records --records-only {SHORE}")).contains("may be old"));
+    harbour.refused("rotate --fleet fleet --records records release", &["may be old"]);
+
+    harbour.start("auk");
+    harbour.wait_until("auk has answered", || doubt(&harbour).is_null());
+    harbour.at_shore("export later --records-only");
+    harbour.ok("rotate --fleet fleet --records later release");
+}
+
+#[test]
 fn a_shore_that_has_just_lost_etcd_gives_no_answer_but_a_rollback() {
     let coast = Coast::running();
     let harbour = &coast.harbour;

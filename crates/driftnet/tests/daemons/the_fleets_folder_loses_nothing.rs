@@ -188,6 +188,26 @@ fn an_old_copy_catches_up_from_an_export() {
     }
 }
 
+#[test]
+fn but_signs_nothing_until_its_roster_has_the_boats_that_needed_no_amendment() {
+    for since in ["revoke auk", "enrol --announce --out . eider"] {
+        let mut harbour = Harbour::new(&["auk", "brant"]);
+        harbour.copy("fleet", "old");
+        harbour.ok("enrol --fleet fleet --out . dunlin");
+        harbour.copy("fleet/roster", "shore/identity");
+        harbour.start("shore");
+        harbour.ok(&format!("{since} --fleet fleet"));
+        harbour.at_shore("import fleet/amendments");
+        harbour.at_shore("export later --records-only");
+        for late in ["revoke brant", "enrol --out . fulmar"] {
+            harbour.refused(&format!("{late} --fleet old --records later"), &["roster", "boat number 3"]);
+        }
+        harbour.copy("shore/identity/roster", "old");
+        harbour.ok("revoke brant --fleet old --records later");
+        harbour.at_shore("import old/amendments");
+    }
+}
+
 /// One computer has signed `since` in `fleet/`, and will sign in `old/`.
 fn on_one_computer(since: &str) -> Harbour {
     let mut harbour = Harbour::new(&["auk", "brant", "coot"]);

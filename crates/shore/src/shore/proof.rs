@@ -24,7 +24,7 @@ use crate::{findings::Unproven, log::AuditAction, orders::Refusal, timers::LEASE
 impl Shore {
     /// Why shore may lack something that was confirmed before `asked_at`.
     pub(crate) fn may_be_old(&self, asked_at: Time) -> Option<Unproven> {
-        self.unread_log(asked_at).or_else(|| self.unproven_past())
+        self.unread_log(asked_at).or_else(|| self.unproven_past()).or_else(|| self.awaited_witnesses())
     }
 
     /// For a view that answers no question. Any read counts whose lease would still hold.

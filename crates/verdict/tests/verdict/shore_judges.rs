@@ -380,6 +380,24 @@ fn a_release_that_makes_health_slow_does_not_pass_through_the_gaps() {
 }
 
 #[test]
+fn a_health_that_is_always_slow_hides_no_sickness() {
+    for (boats, size, one_in) in [(12, 3, 3), (12, 3, 5), (100, 10, 4), (900, 27, 3)] {
+        let mut fleet = Fleet::new(boats);
+        for sample in 0..70 {
+            if sample == 30 {
+                fleet.stage(size, &[], Style::Rollout { hold_back: 0 });
+            }
+            fleet.boats.iter_mut().for_each(|boat| boat.health_is_busy = sample % one_in != 0);
+            fleet.sail(10, sick(0.5));
+        }
+        assert!(
+            matches!(fleet.finding().verdict, Verdict::Recall(_)),
+            "{boats} boats, one sample in {one_in}"
+        );
+    }
+}
+
+#[test]
 fn staged_boats_that_stop_measuring_before_they_switch_do_not_accuse_the_release() {
     let mut fleet = Fleet::new(100);
     // Only a boat that runs an older version would switch here.

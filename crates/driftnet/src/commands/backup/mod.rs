@@ -141,7 +141,7 @@ impl Restore {
         }
 
         gaps::api_files(draft.path()).into_iter().for_each(warn);
-        remote::lost_routes(&file).into_iter().for_each(warn);
+        remote::lost_routes(&self.backup).into_iter().for_each(warn);
         let paused = data.mark_restored()?;
         draft.finish()?;
         let mut text =

@@ -23,7 +23,7 @@ use crate::{
 /// The file in which shore describes the backup.
 const NOTE: &str = "README";
 
-/// This heads the backup's config as a comment, and `restore` repeats it.
+/// This stands in the backup's note, and `restore` repeats it.
 const NO_ROUTES: &str = "Warning: the backup has no `webhook` or `command` under [notify], since those hold secrets. \
     Add them to the restored config, or nobody will be woken by an alert.";
 
@@ -66,13 +66,13 @@ fn remove_routes(file: &Path) -> Result<Option<String>> {
     if ["command", "webhook"].map(|route| notify.remove(route)) == [None, None] {
         return Ok(None);
     }
-    fs::write(file, format!("# {NO_ROUTES}\n{settings}"))?;
+    fs::write(file, settings.to_string())?;
     Ok(Some(NO_ROUTES.to_owned()))
 }
 
 /// The warning for a backup whose config has lost its routes for alerts.
-pub fn lost_routes(file: &Path) -> Option<&'static str> {
-    fs::read_to_string(file).ok()?.contains(NO_ROUTES).then_some(NO_ROUTES)
+pub fn lost_routes(backup: &Path) -> Option<&'static str> {
+    fs::read_to_string(backup.join(NOTE)).ok()?.contains(NO_ROUTES).then_some(NO_ROUTES)
 }
 
 fn keep_only(folder: &Path, is_kept: fn(&str) -> bool) -> Result<()> {
