@@ -35,6 +35,10 @@ That is `Trust::crossing_to`, a pure function of the two chains and the rollback
 **Left to the root's word.** A station cannot see that a revocation replaced shore's first key, which no amendment need name. Nor can it list the releases that a rotation withdrew, which are only hashes. `reunite` checks both, and wants
 `revoke shore`, or a rollback of each release that was withdrawn by name. A release that `own` only failed to list stands again, if `other` keeps it.
 
+**The independent check found that last sentence unsafe.** A rotation that fails to list a release also erases its rollback. So a crew rolls back version 2, takes a stale rotation, crosses, and runs version 2 again. No record is left
+from which a station or the root could know. We could demand a rollback of every such release, but the commonest split is a stale rotation that missed the very release that the rest of the fleet runs. So `reunite` names them, and wants
+a rollback or `--revive`. The check also gave `reunite` an export from before a release that `own` had withdrawn, which it then did not see. It now wants one from after shore's last rotation.
+
 **What it cannot do.** If a thief has rotated the root on a boat's branch, the owner lacks the key of rule 2. That is the price of the first point, and such a boat must be provisioned again.
 
 The property tests draw a shared history and two branches, of revocations, rotations of any keys, and rollbacks. Each branch notes what it took away in plain sets, which the rule never sees. Every root key of either branch tries to sign the crossing.

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
-use driftnet_node::Ledgers;
+use driftnet_node::{Ledger, Ledgers};
 use driftnet_release::{Crossing, Omission, Public, Rollback, Roster, Trust, role};
 use serde_json::json;
 
@@ -28,6 +28,9 @@ pub struct Reunite {
     /// The other copy's `amendments`, or an export from a boat that follows them. Can be given more than once
     #[arg(long, value_name = "FILE", required = true)]
     other: Vec<PathBuf>,
+    /// Let those boats run the versions that the other copy's rotation left out. Ask their crews first
+    #[arg(long)]
+    revive: bool,
 }
 
 impl Reunite {
@@ -50,6 +53,8 @@ impl Reunite {
             list(steps.iter().map(|step| format!("`driftnet {step}`")))
         );
 
+        self.ensure_nothing_returns_unseen(&fleet.ledgers, other.trust(), fork)?;
+
         let crossings = Self::sign_crossings(&fleet, other.trust(), fork, &repeated)?;
         let carrier =
             Crossing::carrier(&crossings, &roster.amended(fleet.trust()), fleet.shore_key()?.public());
@@ -66,6 +71,27 @@ impl Reunite {
             );
         }
         format.tell(json!({ "to_enrol_again": left_behind }), text + &fleet.next_step())
+    }
+
+    /// A rotation that leaves out a release erases its rollback too, so no record can tell that a crew has signed one.
+    fn ensure_nothing_returns_unseen(&self, shores: &Ledgers, other: &Trust, fork: u32) -> Result<()> {
+        let is_fresh = |export: &PathBuf| {
+            carry::read_records(export, None).is_ok_and(|it| it.trust().epoch() == shores.trust().epoch())
+        };
+        ensure!(
+            self.records.iter().any(is_fresh),
+            "--records is from before the last rotation, and may lack releases; import the amendments at shore, and export again"
+        );
+        let shared = other.before(fork).epoch();
+        let live = shores.iter().flat_map(Ledger::live);
+        let left_out = Vec::from_iter(live.filter(|it| it.epoch <= shared && !other.upholds_release(it)));
+        ensure!(
+            self.revive || left_out.is_empty(),
+            "the other copy's rotation left out version {}, and so erased any rollback of it that a crew had signed. Roll it \
+             back at shore and export again, or give --revive if those boats may run it",
+            carry::versions(&left_out)
+        );
+        Ok(())
     }
 
     /// A boat may have stopped at any of the other amendments, and obeys only the root key that was in force after that one.

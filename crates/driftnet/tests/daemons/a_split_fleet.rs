@@ -69,6 +69,8 @@ fn a_boat_keeps_the_rollback_that_its_crew_signed_under_the_other_keys() {
     harbour.ok("rotate root --fleet fleet --records records");
     harbour.stop("shore", Signal::TERM);
     harbour.start("shore");
+    // Only auk can answer shore, and that is too few for an export to build on.
+    harbour.at_shore("vouch");
     harbour.at_shore("import fleet/amendments");
     harbour.refused(reunite, &["`driftnet rollback 2`"]);
     harbour.at_shore("rollback 2");
@@ -84,6 +86,21 @@ fn a_boat_keeps_the_rollback_that_its_crew_signed_under_the_other_keys() {
     assert_eq!(harbour.status("coot")["releases"][0]["rolled_back"], true);
     harbour.release(3);
     harbour.wait_running("coot", 3);
+}
+
+#[test]
+fn a_release_that_the_other_copy_left_out_returns_only_on_the_operators_word() {
+    let harbour = split_by(&["rotate release --records records"]);
+    harbour.publish(3);
+    harbour.at_shore("export earlier --records-only");
+    harbour.ok("rotate release --fleet fleet --records earlier");
+    harbour.ok("rotate root --fleet fleet --records earlier");
+    harbour.refused(REUNITE, &["export again", "before the last rotation"]);
+    harbour.at_shore("import fleet/amendments");
+    harbour.at_shore("export later --records-only");
+    let reunite = format!("{REUNITE} --records later");
+    harbour.refused(&reunite, &["left out version 3,", "--revive"]);
+    harbour.ok(&format!("{reunite} --revive"));
 }
 
 #[test]
