@@ -11,6 +11,7 @@ use driftnet_launcher::{
     protocol::{Launch, LookBack, ToDaemon, ToLauncher, Trial},
     timers::STEADY_S,
 };
+use rayon::prelude::*;
 
 fn releases() -> Vec<Slot> {
     let of = |kind| move |name: &str| Slot { kind, name: name.into() };
@@ -19,6 +20,9 @@ fn releases() -> Vec<Slot> {
 
 /// The machine between two runs, and the trial that the last run asked for.
 type State = (Machine, Option<Slot>);
+
+/// See [`identity`].
+type Identity = (Slots, Launch);
 
 /// What can happen in a run before its daemon ends. A crash is any of these, cut short.
 fn stories() -> Vec<Vec<Event>> {
@@ -119,15 +123,31 @@ fn assert_falls_back_to_the_package(mut machine: Machine) {
     assert!((0..most_runs).any(is_packaged));
 }
 
+/// Checks one state, and returns those that it leads to and that have not been `seen`.
+fn visit(state: &State, stories: &[Vec<Event>], seen: &HashSet<Identity>) -> Vec<(Identity, State)> {
+    assert_falls_back_to_the_package(state.0.clone());
+    let (mut found, mut names) = (Vec::new(), HashSet::new());
+    let mut reach = |state: State| {
+        let name = identity(&state);
+        if !seen.contains(&name) && names.insert(name.clone()) {
+            found.push((name, state));
+        }
+    };
+    for (machine, launch) in beginnings(state) {
+        stories.iter().for_each(|story| play(machine.clone(), &launch, story, &mut reach));
+    }
+    found
+}
+
 #[test]
 fn every_history_is_safe() {
+    /// So many states are visited side by side.
+    const BATCH: usize = 2048;
     let (stories, mut seen, mut queue) = (stories(), HashSet::new(), vec![State::default()]);
-    while let Some(state) = queue.pop() {
-        assert_falls_back_to_the_package(state.0.clone());
-        let mut reach = |state: State| queue.extend(seen.insert(identity(&state)).then_some(state));
-        for (machine, launch) in beginnings(&state) {
-            stories.iter().for_each(|story| play(machine.clone(), &launch, story, &mut reach));
-        }
+    while !queue.is_empty() {
+        let batch = queue.split_off(queue.len().saturating_sub(BATCH));
+        let found: Vec<_> = batch.par_iter().map(|state| visit(state, &stories, &seen)).collect();
+        queue.extend(found.into_iter().flatten().filter_map(|(it, state)| seen.insert(it).then_some(state)));
     }
     println!("{} states", seen.len());
     assert!(
@@ -137,7 +157,7 @@ fn every_history_is_safe() {
 }
 
 /// States that differ only in the wording of reasons, or in the order of the attempts, count as one.
-fn identity((machine, _): &State) -> (Slots, Launch) {
+fn identity((machine, _): &State) -> Identity {
     let mut slots = machine.slots().clone();
     slots.attempts.iter_mut().for_each(|attempts| attempts.reason.clear());
     slots.attempts.sort_by_key(|attempts| attempts.slot.kind);
