@@ -18,6 +18,11 @@ times. That took `F1 score: 0.97` for a later reading of `score: 0.20`. Only a w
 Lines that differ only in their numbers count as a log, in which the last reading wins. So `camera 1 score: 0.2` and
 `camera 2 score: 0.97` give 0.97. Nothing in the text tells them from `frame 1` and `frame 2`.
 
+**A part's score.** `score=0.20` and then `class=buoy score=0.97` gave 0.97, as did nested YAML that ended in `status: ok`. The
+test for a part ran for one ending only, and saw only whether the other score began its line. Each score now has a setting: the
+line that it is indented under, the words before it, and pairs such as `class=buoy`. A later score replaces an earlier one only
+if their settings agree apart from numbers, or it has none. A closing JSON object still wins whatever it says of itself.
+
 **JSON.** The supervisor kept the last 4,096 bytes, so a long object lost its start. It now keeps 256 KiB. Python's bare `NaN` in
 another member no longer spoils the object, and any other defect is named as the JSON's.
 

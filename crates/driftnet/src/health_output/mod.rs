@@ -45,8 +45,8 @@ pub struct HealthOutput {
 impl HealthOutput {
     pub fn parse(printed: &str) -> Self {
         let plain = ESCAPE.replace_all(printed, "");
-        let text = plain.trim_start_matches('\u{feff}').trim();
-        let last_line = text.rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
+        let text = plain.trim_start_matches('\u{feff}').trim_end();
+        let last_line = text.trim_start().rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
         if let Some(values) = json::members(text) {
             return Self { values, last_line, ..Self::default() };
         }

@@ -44,6 +44,8 @@ struct Value<'a> {
     /// Whether a colon or an equals sign ties it to its label.
     is_tied: bool,
     line: usize,
+    /// The line that its own is indented under, if any.
+    heading: &'a str,
     /// The text before its label on its line, and all the text after it.
     before: &'a str,
     after: &'a str,
@@ -77,11 +79,13 @@ pub fn choose(text: &str, ending: Ending) -> Result<Option<&str>, Unclear<'_>> {
     };
     // A log may give the score again and again, and then the last counts.
     let subject = score.subject();
-    // It is of a part of the model if it is indented or has words before it, where the other begins its line.
-    let may_be_of_a_part = ending == Ending::Label && !score.before.is_empty();
+    // But it may be of a part of the model if it has a setting that the other lacks.
+    let (setting, is_singled_out) =
+        (score.setting(), !score.heading.is_empty() || score.tags().next().is_some());
     let is_rival = |other: &&&Value| match (other.subject(), ending) {
         _ if other.line == score.line => true,
-        (theirs, _) if theirs == subject => may_be_of_a_part && other.before.is_empty(),
+        (theirs, _) if theirs == subject => !setting.is_empty() && other.setting() != setting,
+        _ if is_singled_out => true,
         (theirs, Ending::Pair) => theirs.is_empty(),
         _ => !subject.is_empty(),
     };
@@ -92,7 +96,13 @@ pub fn choose(text: &str, ending: Ending) -> Result<Option<&str>, Unclear<'_>> {
 /// A label that ends its line gets an empty value, as a shell prints for a variable that is not set.
 fn values(text: &str) -> Vec<Value<'_>> {
     let (mut values, mut start) = (Vec::new(), 0);
+    let (mut headings, indent) = (Vec::new(), |line: &str| line.len() - line.trim_start().len());
     for (line, content) in text.split(['\n', '\r']).enumerate() {
+        if !content.trim().is_empty() {
+            headings.truncate(headings.partition_point(|&(depth, _)| depth < indent(content)));
+            headings.push((indent(content), content));
+        }
+        let heading = headings.iter().nth_back(1).map_or("", |&(_, heading)| heading);
         let mut label = 0..0;
         let end = content.trim_end().ends_with([':', '=']).then_some(content.len()..content.len());
         for word in WORD.find_iter(content).map(|word| word.range()).chain(end) {
@@ -104,6 +114,7 @@ fn values(text: &str) -> Vec<Value<'_>> {
                 label: name,
                 is_tied: gap.contains([':', '=']),
                 line,
+                heading,
                 before: &content[..label.start],
                 after: &text[start + word.end..],
             }));
@@ -124,6 +135,10 @@ fn are_fields(text: &str) -> bool {
         };
         field.is_empty() || field.split_once([':', '=']).or_else(spaced).is_some_and(is_sound)
     })
+}
+
+fn has_a_digit(word: &str) -> bool {
+    word.contains(|it: char| it.is_ascii_digit())
 }
 
 impl<'a> Value<'a> {
@@ -158,6 +173,24 @@ impl<'a> Value<'a> {
             .take_while(|word| !word.starts_with(|it: char| it.is_ascii_digit()))
             .filter(|word| !word.is_empty() && !LOG_LEVELS.contains(&word.as_str()))
             .collect()
+    }
+
+    /// The pairs on its line whose values are words, such as `class=buoy`.
+    fn tags(&self) -> impl Iterator<Item = &'a str> {
+        let rest_of_line = self.after.split(['\n', '\r']).next().unwrap_or_default();
+        let is_tag = |word: &&str| {
+            word.split_once('=')
+                .is_some_and(|(_, value)| value.contains(char::is_alphabetic) && !has_a_digit(value))
+        };
+        self.before.split_whitespace().chain(rest_of_line.split_whitespace()).filter(is_tag)
+    }
+
+    /// Its heading, the words before it and its tags. What changes from line to line of a log is blanked.
+    fn setting(&self) -> Vec<&'a str> {
+        let words = [self.heading, self.before].into_iter().flat_map(|text| WORD.find_iter(text));
+        let changes =
+            |word: &str| has_a_digit(word) || LOG_LEVELS.iter().any(|it| it.eq_ignore_ascii_case(word));
+        words.map(|word| if changes(word.as_str()) { "" } else { word.as_str() }).chain(self.tags()).collect()
     }
 
     fn against(&self, later: &Self) -> Unclear<'a> {
