@@ -33,14 +33,31 @@ const PREFIXED: [(&str, &str); 20] = [
 ];
 
 /// How a value follows its name in JSON, YAML, TOML, XML, a shell or source code, even inside a string of another.
-const IS: &str = r#"\\*["']?[ \t]*[:=>][\s|>-]{0,40}b?\\*["']?(?:0x)?"#;
+const IS: &str =
+    r#"\\*["']?\]?[ \t]*(?::[\w \[\]|&.]{1,30}=|[:=>])(?:[\s|>=-]|\\+[nrt]){0,40}b?\\*["']?(?:0x)?"#;
+/// How it follows with no sign between them: on a command line, as the next argument of a call, or in a pickle.
+const THEN: &str = r#"(?:["']?[ \t]+|\\*["'],\s*)\\*["']?|(?s:(?:q.|r....|\x94)?(?:X.\x00\x00\x00|\x8c.))"#;
 /// A bare `token` or `key` is not among these, since data sets name their samples so.
-const NAMES: &str = r"(?i:private|secret|priv_?key|(?:private|secret|signing|account|api)[_ -]?key(?:_?hex|_?b(?:ase)?64)?|secret_?access_?key|(?:api|access|auth|hub)[_-]?token|password)";
+const NAMES: &str = r"(?i:priv_?key|(?:private|secret|signing|account|api)[_ -]?key(?:_?hex|_?b(?:ase)?64)?|secret_?access_?key|(?:api|access|auth|hub)[_-]?token|password)";
+/// These are plain words too, so only [`IS`] ties a value to them.
+const WORDS: &str = "(?i:private|secret)";
+/// What says whether a `private` value is a digest or a key lies within so many bytes before it.
+const WIDEST_RECORD: usize = 512;
+/// No name or length that touches a token is as long as this.
+const SHORTEST_PASSAGE: usize = 64;
 /// The members of a JSON Web Key lie within so many bytes of its type.
 const WIDEST_JWK: usize = 2048;
 
 static ANY_PREFIXED: LazyLock<Regex> = LazyLock::new(|| compile(&PREFIXED.map(|(_, it)| it).join("|")));
-static NAMED: LazyLock<Regex> = LazyLock::new(|| compile(&format!(r"{NAMES}{IS}([\w+/-]{{32,}})")));
+static NAMED: LazyLock<Regex> =
+    LazyLock::new(|| compile(&format!(r"(?:{NAMES}(?:{IS}|{THEN})|({WORDS}){IS})(?<value>[\w+/-]{{32,}})")));
+static DIGEST: LazyLock<Regex> = LazyLock::new(|| compile(r"(?i)sha-?[0-9]|md5|blake|hash|digest|checksum"));
+static KEY: LazyLock<Regex> = LazyLock::new(|| compile(r"(?i)key|secret|25519|rsa|ecdsa"));
+/// Random digits are full of lone small letters, and the names of folders are not.
+static PATH: LazyLock<Regex> =
+    LazyLock::new(|| compile(r"^(?:(?:[a-z]{3,}|v[0-9]|[A-Z0-9_-])*/){2,}(?:[a-z]{3,}|v[0-9]|[A-Z0-9_-])*$"));
+static ENDS_IN_ESCAPE: LazyLock<Regex> =
+    LazyLock::new(|| compile(r"(?:\\[nrt]|\\u00[[:xdigit:]]{2}|%[[:xdigit:]]{2})$"));
 static IN_ADDRESS: LazyLock<Regex> = LazyLock::new(|| compile(r"://[\w.%-]{0,64}:([\w%+-]{16,200})@\w"));
 static JWK_SECRET: LazyLock<Regex> = LazyLock::new(|| compile(&format!(r"\b[dk]{IS}([\w-]{{42,}})")));
 
@@ -54,15 +71,27 @@ pub(super) fn find(bytes: &[u8]) -> Option<&'static str> {
     let holds_a_jwk = || memmem::find_iter(bytes, "kty").any(|at| holds(&JWK_SECRET, around(at)));
     find_prefixed(bytes)
         .or_else(|| holds_a_jwk().then_some("a private key"))
-        .or_else(|| holds(&NAMED, bytes).then_some("a value that is named as a private key or a secret"))
+        .or_else(|| holds_a_named_key(bytes).then_some("a value that is named as a private key or a secret"))
         .or_else(|| holds(&IN_ADDRESS, bytes).then_some("an address with a password"))
+}
+
+fn holds_a_named_key(bytes: &[u8]) -> bool {
+    NAMED.captures_iter(bytes).any(|found| {
+        // A data set has a private split, and its card gives that split's digest or folder.
+        let is_a_digest = found.get(1).is_some_and(|word| {
+            let record = &bytes[word.start().saturating_sub(WIDEST_RECORD)..word.end()];
+            DIGEST.is_match(record) && !KEY.is_match(record)
+        });
+        looks_random(&found["value"]) && !is_a_digest && !PATH.is_match(&found["value"])
+    })
 }
 
 fn find_prefixed(bytes: &[u8]) -> Option<&'static str> {
     ANY_PREFIXED.captures_iter(bytes).find_map(|found| {
         let (row, random) = found.iter().skip(1).enumerate().find_map(|(row, it)| Some((row, it?)))?;
         let place = found.get_match().start()..random.end();
-        (looks_random(random.as_bytes()) && stands_apart(bytes, place)).then_some(PREFIXED[row].0)
+        (looks_random(random.as_bytes()) && stands_apart(bytes, &place) && !is_in_base64(bytes, &place))
+            .then_some(PREFIXED[row].0)
     })
 }
 
@@ -80,14 +109,31 @@ fn looks_random(text: &[u8]) -> bool {
 }
 
 /// Weights of eight bits can keep to the codes of letters for long, but then their neighbours do too. A token has a
-/// space, a quote or a length close by on each side. That need not be the very next byte, as in a pickle.
-fn stands_apart(bytes: &[u8], place: Range<usize>) -> bool {
+/// space, a quote, an escape or a length close by on each side. That need not be the very next byte, as in a pickle.
+fn stands_apart(bytes: &[u8], place: &Range<usize>) -> bool {
     let is_edge = |near: &[u8], reach| near.len() < reach || near.iter().any(|it| !(b'A'..0x8c).contains(it));
     // A compiler puts its length before each part of a symbol's name, as in `_6hf_xet14PyXetTaskState`.
     let is_in_a_symbol = matches!(bytes[..place.start], [.., b'0'..=b'9' | b'A'..=b'z', b'0'..=b'9']);
-    !is_in_a_symbol
-        && is_edge(&bytes[place.start.saturating_sub(2)..place.start], 2)
-        && is_edge(&bytes[place.end..bytes.len().min(place.end + 4)], 4)
+    let before = |reach| &bytes[place.start.saturating_sub(reach)..place.start];
+    let after = &bytes[place.end..bytes.len().min(place.end + 4)];
+    (ENDS_IN_ESCAPE.is_match(before(6)) || !is_in_a_symbol && is_edge(before(2), 2))
+        && (is_edge(after, 4)
+            || matches!(after, [b'\\', b'n' | b'r' | b't', ..] | [b'\\', b'\\', b'n' | b'r' | b't', ..]))
+}
+
+/// Base64 of the kind for URLs has `-` and `_`, so encrypted weights spell a short prefix in every megabyte. Such a
+/// passage runs on far beyond the token, or fills the lines above and below to the same width.
+fn is_in_base64(bytes: &[u8], place: &Range<usize>) -> bool {
+    let is_digit = |byte: &u8| byte.is_ascii_alphanumeric() || b"-_".contains(byte);
+    let reach = 3 * SHORTEST_PASSAGE;
+    let before = &bytes[place.start.saturating_sub(reach)..place.start];
+    let after = &bytes[place.end..bytes.len().min(place.end + reach)];
+    let mut above = before.rsplit(|it| !is_digit(it)).map(<[u8]>::len);
+    let mut below = after.split(|it| !is_digit(it)).map(<[u8]>::len);
+    let beside = above.next().unwrap_or(0) + below.next().unwrap_or(0);
+    let neighbours = [above.find(|&len| len > 0), below.find(|&len| len > 0)];
+    let width = beside + place.len();
+    beside >= SHORTEST_PASSAGE || width >= SHORTEST_PASSAGE && neighbours == [Some(width); 2]
 }
 
 #[cfg(test)]
@@ -142,7 +188,17 @@ mod tests {
             let pickle =
                 [b"hub_tokenq\x07X", &[len, 0, 0, 0][..], token.as_bytes(), b"qAX\x05\0\0\0"].concat();
             let wide = json.bytes().flat_map(|byte| [byte, 0]).collect();
-            let texts = [format!("export T={token}\r\n"), format!("run `{token}` now"), json, token.clone()];
+            let escaped = serde_json::json!(format!("Your token is\n{token}\npython train.py")).to_string();
+            let texts = [
+                format!("export T={token}\r\n"),
+                format!("run `{token}` now"),
+                format!("?auth=Bearer%20{token}"),
+                format!("{token}\n").repeat(40),
+                serde_json::json!(escaped).to_string(),
+                escaped,
+                json,
+                token.clone(),
+            ];
             for saved in texts.map(String::into_bytes).into_iter().chain([pickle, wide]) {
                 assert!(find_in(&saved).is_some(), "{}", saved.escape_ascii());
             }
@@ -163,6 +219,16 @@ mod tests {
             format!("[Interface]\r\nPrivateKey = {digits}=\r\n"),
             format!("aws_secret_access_key = {}", &digits[..40]),
             format!("WANDB_API_KEY='{}'", &hex[..40]),
+            format!(r#"{{"public": "{hex}", "private": "{hex}"}}"#),
+            format!(r#"{{"hash": "sha256", "keyval": {{"private": "{hex}"}}}}"#),
+            format!(r#"os.environ["WANDB_API_KEY"] = "{hex}""#),
+            format!(r#"os.getenv("WANDB_API_KEY", "{hex}")"#),
+            format!("api_key: str | None = '{hex}'"),
+            format!("apiKey := \"{hex}\""),
+            format!("train --api-key {hex}"),
+            format!("login user\n  password {hex}\n"),
+            format!("#define API_KEY \"{hex}\""),
+            format!("api_keyq\x01X@\0\0\0{hex}q\x02s."),
             format!("<ClientSecret>{digits}</ClientSecret>"),
             format!("--index-url https://ci:{}@example.com/simple", &digits[..20]),
         ] {
@@ -182,11 +248,24 @@ mod tests {
             "api_key = read_the_key_from_the_environment_or_a_file()".to_owned(),
             "private_key: /etc/detector/credentials/Production/signing".to_owned(),
             "secret = DEFAULT_SECRET_FOR_THE_TESTS_OF_VERSION_2".to_owned(),
+            "private: datasets/HarbourCams/2026Q3/SplitB/IMG".to_owned(),
+            format!(r#"{{"sha256": {{"public": "{hex}", "private": "{hex}"}}}}"#),
+            format!("private {hex}\nsecret {hex}\n"),
             "postgres://user:password@localhost".to_owned(),
             format!(r#"{{"kty": "OKP", "kid": "{digits}", "x": "{digits}"}}"#),
             format!(r#"{{"sha256": "{hex}", "public_key": "{hex}", "token": "{hex}", "private": 2797}}"#),
         ] {
             assert_eq!(find_in(text.as_bytes()), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn encrypted_weights_in_base64_for_urls_hold_no_token() {
+        let digits = drawn(76, MIXED);
+        for line in [format!("hf_{}", &digits[3..]), format!("a-sk-{}-{}", &digits[..40], &digits[46..])] {
+            for end in ["", "\n", "\r\n"] {
+                assert_eq!(find_in([&*digits, &line, &digits].join(end).as_bytes()), None, "{line}{end:?}");
+            }
         }
     }
 
