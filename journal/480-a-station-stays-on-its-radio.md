@@ -17,6 +17,9 @@ holds about 240 small frames, and the list was always walked in the same order.
 
 Only the last was built. A hello then tried 129 of the 301 addresses, the stations met in 11 s, and no send failed.
 
+`doctor` has a blocking socket, and waited three seconds for each round of its roll call. It now gives each eight addresses a
+socket of their own, and calls them all at once.
+
 **Left.** If hundreds of neighbours that were heard vanish at once, they count as heard for another minute. They are tried after
 those heard since, but can still fill the buffer for three seconds at a time.
 
@@ -33,8 +36,13 @@ those heard since, but can still fill the buffer for three seconds at a time.
 
 Netlink would give the kernel's own answer, but the unit's sandbox forbids it, so the routes come from `/proc/net/route`.
 
-**Cost.** That file has only the main table. A station whose neighbours are reached only by the default route, or by another
-table, must now name its interface. A boat that does not will fail the new program's trial, and return.
+That file has only the main table, which cut off a mesh that keeps its routes in another. For an address that it lacks, a socket
+is now connected, which sends nothing, to learn the source that the kernel would use. The frame goes if that differs from the
+source for a reserved address, which only a default route reaches. This cannot replace the table, because a station with one
+network has the same source for both.
+
+**Cost.** A station whose neighbours are reached only by the default route, or by another table from the same source address,
+must now name its interface. A boat that does not will fail the new program's trial, and return.
 
 ## A deaf station
 

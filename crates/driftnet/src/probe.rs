@@ -76,6 +76,7 @@ impl Notes {
     }
 }
 
+#[derive(Clone)]
 pub struct ProbeKey([u8; 32]);
 
 impl ProbeKey {

@@ -30,6 +30,12 @@ const SPACING: u32 = 4;
 const ASKINGS: u16 = 4;
 /// Each link takes seconds, so only this many are timed.
 const LINKS_TIMED: usize = 6;
+/// Linux charges a socket for three seconds with each frame to an address that is away. A roll call of this many fits
+/// in its send buffer, and so never waits.
+const ADDRESSES_PER_SOCKET: usize = 8;
+
+/// What each station that answered saw, and its address.
+type Answers = BTreeMap<BoatId, (SocketAddrV4, Notes)>;
 
 /// What one station saw.
 pub struct RadioPath {
@@ -56,13 +62,38 @@ impl Survey {
 
     /// Returns how many stations answered, and the paths that were timed.
     pub fn run(&mut self, radio: &config::Radio) -> Result<(usize, Vec<RadioPath>)> {
-        let (everyone, nominal) = (radio.everyone(), radio.nominal().bare_airtime(MAX_DATAGRAM));
-        let roll = self.session(&everyone, &[Kind::Small; 4], timers::QUESTION_INTERVAL, 0)?;
+        let (reached, roll) = self.call_the_roll(radio)?;
+        let nominal = radio.nominal().bare_airtime(MAX_DATAGRAM);
         if radio.kind == RadioKind::Channel && !roll.is_empty() {
-            return Ok((roll.len(), self.time(&everyone, roll.len(), nominal)?));
+            return Ok((roll.len(), self.time(&reached, roll.len(), nominal)?));
         }
         let each = roll.values().take(LINKS_TIMED).map(|&(address, _)| self.time(&[address], 1, nominal));
         Ok((roll.len(), each.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect()))
+    }
+
+    /// Calls all addresses at once, in batches. Returns those of the batches in which someone answered, and the answers.
+    fn call_the_roll(&self, radio: &config::Radio) -> Result<(Vec<SocketAddrV4>, Answers)> {
+        let call = |batch: &[SocketAddrV4]| {
+            let mut survey = Self::open(radio, self.key.clone(), self.own)?;
+            let answers = survey.session(batch, &[Kind::Small; 4], timers::QUESTION_INTERVAL, 0)?;
+            anyhow::Ok((if answers.is_empty() { Vec::new() } else { batch.to_vec() }, answers))
+        };
+        let everyone = radio.everyone();
+        let called = thread::scope(|scope| {
+            let calls = Vec::from_iter(
+                everyone.chunks(ADDRESSES_PER_SOCKET).map(|batch| scope.spawn(move || call(batch))),
+            );
+            Vec::from_iter(calls.into_iter().map(|call| call.join().expect("a call does not panic")))
+        });
+        let merged = called.into_iter().reduce(|one, other| match (one, other) {
+            (Ok((mut reached, mut roll)), Ok((batch, answers))) => {
+                reached.extend(batch);
+                roll.extend(answers);
+                Ok((reached, roll))
+            }
+            (one, other) => one.or(other),
+        });
+        merged.unwrap_or_else(|| Ok(Default::default()))
     }
 
     fn time(&mut self, to: &[SocketAddrV4], expected: usize, nominal: Duration) -> Result<Vec<RadioPath>> {
@@ -84,7 +115,7 @@ impl Survey {
         kinds: &[Kind],
         gap: Duration,
         expected: usize,
-    ) -> Result<BTreeMap<BoatId, (SocketAddrV4, Notes)>> {
+    ) -> Result<Answers> {
         let session = getrandom::u32()?;
         for (&kind, number) in kinds.iter().zip(0..) {
             let probe = Probe::Test { session, number, kind, sent: self.start.elapsed().as_micros() as i64 };
@@ -105,7 +136,7 @@ impl Survey {
         Ok(answers)
     }
 
-    fn collect(&self, wanted: u32, answers: &mut BTreeMap<BoatId, (SocketAddrV4, Notes)>) -> io::Result<()> {
+    fn collect(&self, wanted: u32, answers: &mut Answers) -> io::Result<()> {
         let (until, mut buffer) = (Instant::now() + timers::QUESTION_INTERVAL, [0; MAX_DATAGRAM]);
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|left| !left.is_zero()) {
             self.socket.set_read_timeout(Some(left))?;

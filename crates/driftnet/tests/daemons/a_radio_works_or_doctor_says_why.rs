@@ -37,10 +37,27 @@ fn neighbours_that_are_away_do_not_starve_one_that_is_there() {
     harbour.wait_running("near", 2);
     harbour.at_shore("rollback 2");
     harbour.wait_running("near", 1);
+    let said = doctor_on_the_boat(&harbour, &air);
+    assert!(said.contains("stations that answered: 1"), "{said}");
 }
 
 #[test]
 fn no_frame_takes_a_default_route_while_the_radio_is_down() {
+    the_radio_goes_down_beside_a_modem(&[]);
+}
+
+/// Babel's `export-table` and OLSR's `RtTable` keep a mesh's routes out of the main table.
+#[test]
+fn routes_in_another_table_are_used_and_the_default_still_is_not() {
+    the_radio_goes_down_beside_a_modem(&[
+        "-4 address flush dev radio",
+        "address add 192.0.2.1/32 dev radio",
+        "route add 192.0.2.2 dev radio table 111",
+        "rule add lookup 111",
+    ]);
+}
+
+fn the_radio_goes_down_beside_a_modem(shores_routes: &[&str]) {
     let mut harbour = Harbour::new(&["near"]);
     let Some(air) = Air::new(&harbour) else { return };
     // With no ARP and no IPv6, the modem carries nothing but what is routed to it.
@@ -56,6 +73,7 @@ fn no_frame_takes_a_default_route_while_the_radio_is_down() {
             "route add 128.0.0.0/1 via 203.0.113.1",
         ],
     );
+    air.ip(SHORE, shores_routes);
     start_listing(&mut harbour, &air, ["192.0.2.2:7474", "192.0.2.1:7474"].map(|it| vec![it.into()]));
     wait_until_they_meet(&harbour);
 
@@ -71,6 +89,7 @@ fn no_frame_takes_a_default_route_while_the_radio_is_down() {
         harbour.status("shore")["traffic"]["errors"].as_u64() >= Some(3)
     });
     air.ip(SHORE, &["link set radio up"]);
+    air.ip(SHORE, shores_routes);
     harbour.wait_running("near", 2);
     assert_eq!(sent_by_modem(), 0);
 }

@@ -3,6 +3,8 @@
 //! A socket that is bound to `interface` can use no other. With none, Linux would fall back on the default route
 //! whenever the radio is down. So a frame then goes only where a narrower route leads, and is pinned to that route's
 //! interface: if the interface has gone down since the routes were read, the frame is lost and an error is counted.
+//!
+//! Only the main table can be read without netlink. For an address that it lacks, the kernel is asked before each frame.
 
 use std::{
     cmp::Reverse,
@@ -18,6 +20,11 @@ use nix::{
 };
 
 use crate::{config, daemon::timers};
+
+/// Reserved addresses, to which only a default route leads. There are two, in case a router discards one.
+const NOWHERE: [Ipv4Addr; 2] = [Ipv4Addr::new(240, 0, 0, 1), Ipv4Addr::new(203, 0, 113, 254)];
+/// In place of an interface's index, this leaves the choice to the kernel.
+const ANY_INTERFACE: u32 = 0;
 
 pub struct Routes {
     /// The config names the radio's interface, so whatever routes that has are meant.
@@ -60,11 +67,21 @@ impl Routes {
             (self.narrow, self.read_at) = (narrow_routes()?, Some(Instant::now()));
         }
         let route = self.narrow.iter().find(|route| to & route.mask == route.network);
-        route.map(|route| route.interface).ok_or_else(|| {
+        let in_another_table = || has_a_way_of_its_own(to).then_some(ANY_INTERFACE);
+        route.map(|route| route.interface).or_else(in_another_table).ok_or_else(|| {
             let why = format!("nothing leads to {to}, and a default route is used only with `interface`");
             io::Error::new(io::ErrorKind::NetworkUnreachable, why)
         })
     }
+}
+
+/// Whether the kernel would send there from another address than it uses on the default route. Nothing is sent.
+fn has_a_way_of_its_own(to: Ipv4Addr) -> bool {
+    let source_for = |to: Ipv4Addr| {
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+        socket.connect((to, 9)).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
+    };
+    source_for(to).is_some_and(|source| NOWHERE.into_iter().all(|far| source_for(far) != Some(source)))
 }
 
 fn narrow_routes() -> io::Result<Vec<Route>> {
