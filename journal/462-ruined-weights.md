@@ -25,6 +25,10 @@ Zeros count only where the base has weights, because a new adapter and the paddi
 Pruning a whole head looks like a hole, and is asked about. One new NaN in a tensor is enough. Where tensors are not read, as in
 TFLite and HDF5, runs of the processors' own NaN are looked for at any alignment, and scattered ones are missed.
 
+A tensor with many infinities of one sign was taken for a mask, and a lone NaN for a constant, even where the base had the same
+tensor finite. Those guesses now apply only where the base cannot say. Text files were at first not compared at all. One may lose
+whole lines, as a list of labels does, but is asked about if it is cut inside a line, is zeros, or is a store's refusal.
+
 ## The cost
 
 The census of floats was one thread that classified each float. It is now parallel, and first tests a whole megabyte for a full

@@ -156,6 +156,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | A lone metric that once exceeds 1 is judged as the score | fixed | [5.31](5.31-a-lone-metric-above-one.md) |
 | 5. Healthy by default | A stage of five passes with one dead canary | partly fixed | [6.132](6.132-a-stage-of-five-passes-with-a-dead-canary.md) |
 | 5. Healthy by default | A later number is taken for the score that `health` names | fixed | [460](../460-which-number-is-the-score.md) |
+| 5. Healthy by default | A class's score hides the model's, in pairs or in nested YAML | fixed | [460](../460-which-number-is-the-score.md) |
+| 5. Healthy by default | A part's score still counts if it is the closing JSON object, or if only an unindented heading or a word before `score=` sets it apart | open | [460](../460-which-number-is-the-score.md) |
 | 5. Healthy by default | A long JSON report has no score | fixed | [460](../460-which-number-is-the-score.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
@@ -473,6 +475,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | `publish` signs a key whose base64 is written as strings of source code | fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 17. Security | `publish` sends credentials through a link | fixed | [461](../461-secrets-and-what-is-left-out.md) |
 | 17. Security | `publish` sends the tokens of other services, and keys in JSON | fixed | [461](../461-secrets-and-what-is-left-out.md) |
+| 17. Security | `publish` sends a token beside an escape, or a named key in a script or a pickle | fixed | [461](../461-secrets-and-what-is-left-out.md) |
+| 17. Security | `publish` takes base64 for URLs, or a private split's digest or folder, for a secret | fixed | [461](../461-secrets-and-what-is-left-out.md) |
 | 17. Security | An API backup has the webhook's address | fixed | [461](../461-secrets-and-what-is-left-out.md) |
 | 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed | [18.1](18.1-fit-shifts-external-data.md) |
 | 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed | [18.2](18.2-one-large-tensor-hides-the-error.md) |
@@ -499,6 +503,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 18. `fit` and `publish` | A second model that was fitted to the same base passes for the first | fixed | [18.142](18.142-an-old-base-is-advised-after-a-fitted-release.md) |
 | 18. `fit` and `publish` | A release is signed without its only change | fixed | [461](../461-secrets-and-what-is-left-out.md) |
 | 18. `fit` and `publish` | `publish` signs weights that are partly NaN, empty, zeros, a web page or shorter than their graph says | fixed | [462](../462-ruined-weights.md) |
+| 18. `fit` and `publish` | `publish` signs new infinities as a mask, a lone new NaN, or a ruined text file | fixed | [462](../462-ruined-weights.md) |
 | 18. `fit` and `publish` | A PyTorch file is read under only six endings | fixed | [462](../462-ruined-weights.md) |
 | 19. The backhaul | A rollback never reaches a gateway whose link fades | fixed | [19.1](19.1-a-rollback-never-reaches-a-fading-gateway.md) |
 | 19. The backhaul | A rollback waits behind forgotten manifests | fixed | [19.2](19.2-a-rollback-waits-behind-manifests.md) |
@@ -594,5 +599,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 24. The radio's network | Frames take the default route while the radio is down | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | `doctor` passes a radio that is in a bridge, has no address, or is sent to on another port | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | `doctor` gives up at a listed neighbour to which a routed mesh has no route | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | With no `interface`, a mesh whose routes are in another table is cut off | fixed | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | With no `interface`, such a mesh is still cut off if it shares the default route's source address, a narrow route of the main table covers it, or its rule goes by source | open | [480](../480-a-station-stays-on-its-radio.md) |
+| 24. The radio's network | `doctor` takes minutes among hundreds of listed neighbours that are away | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |

@@ -188,3 +188,32 @@ fn a_new_file_is_no_web_page_unless_it_is_named_so() {
     assert_eq!(said(&[], &[("card.html", PAGE), ("extra.pth", b"../lib\n"), ("labels", b"buoy\n")]), "");
     assert_eq!(about("labels.txt", &b"buoy\n".repeat(999), b"boat\n"), "");
 }
+
+#[test]
+fn a_tensor_that_was_finite_is_no_mask_or_constant() {
+    let file = |name, bytes: &[u8]| safetensors(&[("w", &weights(2, 99)), (name, bytes)]);
+    for (count, spoilt, value) in [(256, 50, f32::INFINITY), (32, 31, f32::INFINITY), (1, 1, f32::NAN)] {
+        let sound = weights(1, count);
+        let ruined = with(&sound, 0, spoilt, value);
+        assert!(about("m", &file("bias", &sound), &file("bias", &ruined)).contains("bias"), "{count}");
+        assert_eq!(about("m", &file("bias", &ruined), &file("bias", &ruined)), "");
+    }
+    let [one, nan] = [1.0, f32::NAN].map(|it| file("Constant_7", &it.to_le_bytes()));
+    assert_eq!(about("m", &one, &nan), "");
+}
+
+#[test]
+fn a_text_file_is_compared_with_its_base() {
+    let trees = b"leaf_value=0.25 0.5\n".repeat(5001);
+    let denied = b"<?xml version=\"1.0\"?>\n<Error><Code>AccessDenied</Code></Error>";
+    for ruined in [&trees[..4096], &trees[..50_007], b"Invalid username or password."] {
+        assert!(about("trees.txt", &trees, ruined).contains("cut short"), "{}", ruined.len());
+    }
+    for sound in [&trees[..50_000], &trees[..49_999]] {
+        assert_eq!(about("trees.txt", &trees, sound), "");
+    }
+    for (ruined, word) in [(&denied[..], "web page"), (b"", "empty"), (&[0; 100], "zeros")] {
+        assert!(about("labels.txt", &b"buoy\n".repeat(20), ruined).contains(word), "{word}");
+    }
+    assert!(about("best.xml", include_bytes!("models/pairs/best.xml"), b"Forbidden").contains("format"));
+}

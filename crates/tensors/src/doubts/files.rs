@@ -16,6 +16,8 @@ use crate::{
 
 /// A smaller file is a note or a setting, which may well change its nature.
 const LARGE: u64 = 1024;
+/// A smaller file may be a marker, which says as much when it is empty.
+const MARKER: u64 = 64;
 /// A copy that is cut off mostly ends with a page of this size, and a whole file once in so many times.
 const PAGE: u64 = 4096;
 /// The endings under which a web page may be meant.
@@ -30,16 +32,17 @@ pub(super) fn doubt(old: Option<&File>, new: &File) -> io::Result<Option<String>
     let old_head = read_up_to(old.model, &old.place, 0, HEAD_SIZE)?;
     let (was, is) = (old.len(), new.len());
     let [old_format, format] = [&old_head, &head].map(|head| Format::of_head(head));
-    let is_a_page = |head: &[u8]| is_an_error_page(head) && !head.starts_with(b"<?xml");
+    let is_a_page =
+        |head: &[u8]| is_an_error_page(head) && !head.starts_with(b"<?xml") || is_a_stores_refusal(head);
     let was_binary = !is_text(&old_head) && was >= LARGE && !is_other_text(&old_head);
-    Ok(Some(if is == 0 && was >= LARGE {
+    Ok(Some(if is == 0 && was >= MARKER {
         format!("it is empty, and had {was} bytes in the base")
     } else if is_a_page(&head) && !is_a_page(&old_head) && !PAGES.contains(&extension(new.path).as_str()) {
         "it has become a web page, as a failed download leaves".to_owned()
     } else if is_whole_json(old, &old_head)? && !is_whole_json(new, &head)? {
         "it is cut short, or is not JSON as the base's is".to_owned()
     } else if !was_binary {
-        return Ok(None);
+        return Ok(about_a_text((old, &old_head), (new, &head))?.map(str::to_owned));
     } else if is_text(&head) {
         "it is text, and the base's is not".to_owned()
     } else if old_format != format && ![old_format, format].iter().all(is_pytorch) {
@@ -50,6 +53,39 @@ pub(super) fn doubt(old: Option<&File>, new: &File) -> io::Result<Option<String>
     } else {
         return Ok(None);
     }))
+}
+
+/// S3, Azure and Google's storage all refuse a download in this form.
+fn is_a_stores_refusal(head: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(head);
+    let mut tags = text.split('<').skip(1).filter(|tag| !tag.starts_with('?'));
+    is_an_error_page(head) && tags.next().is_some_and(|root| root.starts_with("Error>"))
+}
+
+/// A text may well lose its last lines, but not half of one.
+fn about_a_text(
+    (old, old_head): (&File, &[u8]),
+    (new, head): (&File, &[u8]),
+) -> io::Result<Option<&'static str>> {
+    if !is_text(old_head) || old_head.is_empty() || head.is_empty() {
+        return Ok(None);
+    }
+    let ends_a_line = |file: &File, at: u64| {
+        read_up_to(file.model, &file.place, at, 1).map(|byte| matches!(byte[..], [b'\n' | b'\r']))
+    };
+    let is_cut_in_a_line = || {
+        let is_cut =
+            ends_with_a_page(old, new) || is_the_start_of(old, new)? && !ends_a_line(old, new.len())?;
+        io::Result::Ok(is_cut && !ends_a_line(new, new.len() - 1)?)
+    };
+    let has_shrunk = old.len() >= LARGE && new.len() < old.len();
+    Ok(if head.iter().all(|&byte| byte == 0) {
+        Some("it is zeros, as an unfinished download leaves")
+    } else if Format::of_head(old_head).is_some() && Format::of_head(head).is_none() {
+        Some("it no longer has the format of the base's")
+    } else {
+        (has_shrunk && (is_a_stump(old, new) || is_cut_in_a_line()?)).then_some("it seems to be cut short")
+    })
 }
 
 fn about_a_new_file(path: &str, head: &[u8]) -> Option<&'static str> {
@@ -74,12 +110,18 @@ fn is_pytorch(format: &Option<Format>) -> bool {
 
 /// For a format that is not known. A smaller file may just be a smaller model, so there must be another sign.
 fn is_cut_short(old: &File, new: &File) -> io::Result<bool> {
-    let (was, is) = (old.len(), new.len());
-    // It was most of the model, and is now too small to hold any.
-    let is_a_stump = is < PAGE && was >= 16 * PAGE && was > old.model.size() / 2;
-    let ends_with_a_page = is.is_multiple_of(PAGE) && !was.is_multiple_of(64);
-    Ok(is < was && (is_a_stump || ends_with_a_page || is_the_start_of(old, new)?)
+    Ok(new.len() < old.len()
+        && (is_a_stump(old, new) || ends_with_a_page(old, new) || is_the_start_of(old, new)?)
         || is_whole_protobuf(old)? && !is_whole_protobuf(new)?)
+}
+
+/// It was most of the model, and is now too small to hold any.
+fn is_a_stump(old: &File, new: &File) -> bool {
+    new.len() < PAGE && old.len() >= 16 * PAGE && old.len() > old.model.size() / 2
+}
+
+fn ends_with_a_page(old: &File, new: &File) -> bool {
+    new.len().is_multiple_of(PAGE) && !old.len().is_multiple_of(64)
 }
 
 fn is_the_start_of(old: &File, new: &File) -> io::Result<bool> {

@@ -22,9 +22,15 @@ pub(super) fn doubt(
             continue;
         }
         let namesake = tensors[tensors.partition_point(|it| it.new.range.start < tensor.range.start)].old;
-        let (nans, infinities) = spoilt(&census);
-        // Exporters number their constants anew each time, so a small tensor's name means little.
-        let is_constant = tensor.count() == 1 || tensor.count() <= MOST_BOUNDS && namesake.is_none();
+        // Exporters number their constants anew each time, so a small tensor's name may mean little.
+        let is_small = tensor.count() <= MOST_BOUNDS;
+        let is_numbered = tensor.name.ends_with(|it: char| it.is_ascii_digit());
+        let is_the_same =
+            namesake.is_some_and(|old| old.count() == tensor.count()) && !(is_small && is_numbered);
+        // What the base had is a better guide than what looks like a mask or a constant.
+        let (nans, infinities) =
+            if is_the_same { (census.nans, census.infinities.iter().sum()) } else { spoilt(&census) };
+        let is_constant = !is_the_same && (tensor.count() == 1 || is_small && namesake.is_none());
         if is_constant || nans + infinities == 0 {
             continue;
         }
