@@ -60,6 +60,21 @@ fn neither_silence_nor_a_restart_ends_the_alert_or_repeats_it() {
 }
 
 #[test]
+fn nor_does_a_crash_in_the_moment_that_it_is_first_shown() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([7], |report| report.boot = 1);
+    let is_shown = (0..4000).any(|second| {
+        shore.pass_a_second();
+        let report = Report { boot: 1 + second % 2, serial: 100 + u32::from(second), ..shore.report(7) };
+        shore.deliver(report.sign(&key(7), &FLEET.trust));
+        is_alerting(&shore)
+    });
+    assert!(is_shown);
+    shore.restart();
+    assert!(is_alerting(&shore));
+}
+
+#[test]
 fn a_clone_that_still_runs_is_named_again() {
     let mut shore = ShoreAlone::new();
     hear_both(&mut shore);

@@ -9,16 +9,20 @@ use driftnet_base::Time;
 use driftnet_node::Ticket;
 use driftnet_release::BoatId;
 
-use crate::{findings::Alert, log::AuditAction, orders::Refusal, shore::Shore};
+use crate::{findings::Alert, log::AuditAction, orders::Refusal, shore::Shore, timers::DISK_TIMEOUT};
 
 impl Shore {
     pub(crate) fn is_cloned(&self, boat: BoatId) -> bool {
         self.state.clones.contains(&boat) || self.reports.is_cloned(boat)
     }
 
+    /// An alert that has been shown must outlast a crash, so it waits for the log unless that is stuck.
     pub(super) fn clone_alerts(&self, now: Time) -> impl Iterator<Item = Alert> {
-        let boats =
-            BTreeSet::from_iter(self.reports.new_clones(now).chain(self.state.clones.iter().copied()));
+        let is_stuck = self.node.cannot_save().is_some()
+            || self.saving_since.is_some_and(|since| now - since >= DISK_TIMEOUT)
+            || self.may_be_old_unasked(now).is_some();
+        let unlogged = self.reports.new_clones(now).filter(|_| is_stuck);
+        let boats = BTreeSet::from_iter(unlogged.chain(self.state.clones.iter().copied()));
         boats.into_iter().filter_map(|boat| self.clone_alert(boat))
     }
 
