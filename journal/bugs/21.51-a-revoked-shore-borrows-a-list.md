@@ -11,6 +11,6 @@ that list as proof when it comes back.
 **No fix was attempted.** A list could stop counting as proof, but a shore on 0.2.0 has no other way to prove itself.
 New certificates on the gateways end it.
 
-**Test.** `an_old_gateway_lets_a_revoked_shore_take_reports`, in `verify/open-bugs`, is expected to fail.
+**Test.** `a_revoked_shore_that_borrows_the_true_ones_lists_gets_no_report`, in the lab's `parts`, must pass.
 
 **Since fixed.** [Shores and commands no longer meet 0.2.0](../411-shores-meet-only-the-last-release.md).

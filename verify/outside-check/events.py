@@ -241,11 +241,28 @@ class Events:
         return [a for a in self.audit if a.action == action and version in (None, a.version)]
 
     def is_repeat(self, stage: Event) -> bool:
-        """Whether this entry only repeats a stage from before an amendment, which may have voided that."""
+        """Whether this entry only repeats, with the same boats, a stage from before a rotation."""
+        signed = {
+            self.amendments(math.nextafter(c.end, math.inf)) for c in self.orders("rotate") if c.rc == 0
+        }
+        rotations = [it for it in self.audited("amended") if it.detail["number"] in signed]
+        boats = self.boats_of(stage)
+        return boats is not None and any(
+            a.detail["percent"] == stage.detail["percent"]
+            and any(a.serial < it.serial < stage.serial for it in rotations)
+            and self.boats_of(a) == boats
+            for a in self.audited("staged", stage.version)
+        )
+
+    def boats_of(self, stage: Event) -> set[str] | None:
+        """Those that shore logged nearest to this entry, but for spares, which come and go."""
         same = [
-            a for a in self.audited("staged", stage.version) if a.detail["percent"] == stage.detail["percent"]
+            e
+            for e in self.logged("shore", "cohort")
+            if (e.line["version"], e.line["percent"]) == (stage.version, stage.detail["percent"])
         ]
-        return any(a.serial < it.serial < stage.serial for a in same for it in self.audited("amended"))
+        nearest = min(same, key=lambda e: abs(e.t - stage.t), default=None)
+        return set(map(self.name, nearest.line["boats"])) & set(self.setup.roster) if nearest else None
 
     def read_cohorts(self) -> list[Event]:
         found: dict[tuple, float] = {}

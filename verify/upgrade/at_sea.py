@@ -77,12 +77,16 @@ def wait_for_program(fleet: Fleet, version: int, *boats: str) -> None:
     print(f"{', '.join(boats)} took program {version} in {took:.0f} s", flush=True)
 
 
+def wait_for_reverts(fleet: Fleet) -> None:
+    wait_until("the reverts are over", lambda: all(is_rid_of_rollbacks(fleet, boat) for boat in BOATS))
+
+
 def try_models(fleet: Fleet, good: int) -> None:
     """Releases two models, and rolls the second back."""
     for version in good, good + 1:
         release(fleet, version, *BOATS)
     roll_back(fleet, good + 1, *BOATS)
-    wait_until("the reverts are over", lambda: all(is_rid_of_rollbacks(fleet, boat) for boat in BOATS))
+    wait_for_reverts(fleet)
 
 
 def upgrade_shore_under_a_hold(fleet: Fleet, new: Path) -> None:
@@ -97,6 +101,32 @@ def upgrade_shore_under_a_hold(fleet: Fleet, new: Path) -> None:
     fleet.run("shore", "hold 0s --all --wait --timeout 3m")
 
 
+def roll_back_around_a_canary(fleet: Fleet) -> None:
+    """Every boat has run versions 2, 4 and 5 under the released program, and only brant has the new one."""
+    old = ["auk", "cormorant"]
+    # This puts the new program's stages and reports on the air, around the old boats.
+    fleet.publish(6)
+    fleet.run("shore", f"rollout 6 --stages 25,100 --gate --soak 1h --pin brant --exclude {','.join(old)}")
+    fleet.wait_loaded(6, "brant")
+    roll_back(fleet, 5, *old)
+
+    wait_for_reverts(fleet)
+    fleet.stop(*old)
+    fleet.run("shore", "rollback 4")
+    fleet.start(*old)
+    took = fleet.wait_loaded(2, *old, limit_s=REVERT_LIMIT_S)
+    print(f"Boats that were off left version 4 within {took:.1f} s of their start", flush=True)
+
+    # The new program returns to a version that the released one built.
+    fleet.run("shore", "rollback 6")
+    fleet.wait_loaded(2, "brant", limit_s=REVERT_LIMIT_S)
+
+
+def assert_none_stopped(fleet: Fleet) -> None:
+    stopped = [boat for boat in BOATS if (fleet.home / boat / "stopped").exists()]
+    assert not stopped, f"these boats stopped their detectors: {stopped}"
+
+
 def check(home: Path, released: Path, new: Path) -> None:
     fleet = PackagedFleet(home, released, ["shore", *BOATS], rate="50Mbps")
     key = json.loads(fleet.run(".", "new-track driftnet --fleet fleet --json"))["key"]
@@ -104,26 +134,34 @@ def check(home: Path, released: Path, new: Path) -> None:
     fleet.start(*fleet.line)
     fleet.run("shore", "import ../fleet/driftnet.track")
     try_models(fleet, 2)
+    for version in 4, 5:
+        release(fleet, version, *BOATS)
 
+    fleet.run("shore", "backup ../backup")
     upgrade_shore_under_a_hold(fleet, new)
     (home / "next").mkdir()
     subprocess.run(["strip", "-o", home / f"next/driftnet-{platform.machine()}", new], check=True)
     fleet.run("shore", "publish ../next --track driftnet --key ../program.key --yes")
     fleet.run("shore", "stage 2 --track driftnet --percent 30 --pin brant")
     wait_for_program(fleet, 2, "brant")
-    try_models(fleet, 4)
+    roll_back_around_a_canary(fleet)
+    try_models(fleet, 7)
 
     fleet.run("shore", "stage 2 --track driftnet --percent 100")
     wait_for_program(fleet, 2, *BOATS)
-    try_models(fleet, 6)
+    try_models(fleet, 9)
 
     fleet.run("shore", "rollback 2 --track driftnet")
     wait_for_program(fleet, 1, *BOATS)
-    assert [fleet.loaded(boat) for boat in BOATS] == ["6"] * len(BOATS)
-    try_models(fleet, 8)
+    assert [fleet.loaded(boat) for boat in BOATS] == ["9"] * len(BOATS)
+    try_models(fleet, 11)
+    assert_none_stopped(fleet)
+
+    # In port, each boat gets the new package.
+    upgrade(fleet, new, *BOATS)
+    release(fleet, 13, *BOATS)
     fleet.stop(*fleet.line)
-    stopped = [boat for boat in BOATS if (home / boat / "stopped").exists()]
-    assert not stopped, f"these boats stopped their detectors: {stopped}"
+    assert_none_stopped(fleet)
 
 
 if __name__ == "__main__":

@@ -359,10 +359,6 @@ fn a_withdrawn_version_is_not_the_one_that_a_hold_keeps() {
 
 /// Brant's data folder is replaced with a copy of auk's. Brant is left off.
 fn copy_the_data_folder(harbour: &mut Harbour) {
-    harbour.wait_until("brant's second place has its service record", || {
-        let second = Remembered::read(&RealDisk::only_to_read(harbour.path("brant/second")));
-        second.is_ok_and(|it| it.entries.iter().any(|it| it.service_record().is_some()))
-    });
     ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
     fs::remove_dir_all(harbour.path("brant/data")).unwrap();
     harbour.copy("auk/data", "brant/data");
@@ -423,14 +419,23 @@ fn strip_of_names(harbour: &Harbour, boat: &str) {
     }
 }
 
+/// Only brant's second place can then show that the folder is not its own.
+fn copy_a_nameless_data_folder(harbour: &mut Harbour) {
+    harbour.wait_until("brant's second place has its service record", || {
+        let second = Remembered::read(&RealDisk::only_to_read(harbour.path("brant/second")));
+        second.is_ok_and(|it| it.entries.iter().any(|it| it.service_record().is_some()))
+    });
+    copy_the_data_folder(harbour);
+    strip_of_names(harbour, "brant");
+}
+
 #[test]
 fn nor_does_a_folder_that_names_no_boat_put_it_in_her_stage() {
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
     harbour.at_shore("stage 2 --percent 3 --pin auk --exclude brant");
     harbour.wait_running("auk", 2);
-    copy_the_data_folder(&mut harbour);
-    strip_of_names(&harbour, "brant");
+    copy_a_nameless_data_folder(&mut harbour);
     harbour.refused("guard --config brant/driftnet.toml", &[]);
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it ran a version that no stage gives it");
@@ -450,8 +455,7 @@ fn nor_does_such_a_folder_pass_its_check() {
     harbour.start_all();
     harbour.release(2);
     harbour.wait_running("auk", 2);
-    copy_the_data_folder(&mut harbour);
-    strip_of_names(&harbour, "brant");
+    copy_a_nameless_data_folder(&mut harbour);
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it took a version that it has never checked");
 }
@@ -492,8 +496,7 @@ fn nor_does_a_sisters_folder_with_no_name_bring_her_stage_after_a_rotation() {
     harbour.stop("shore", Signal::TERM);
     harbour.ok("rotate rollout --fleet fleet --records records");
     harbour.ok("import fleet/amendments --config auk/driftnet.toml");
-    copy_the_data_folder(&mut harbour);
-    strip_of_names(&harbour, "brant");
+    copy_a_nameless_data_folder(&mut harbour);
     harbour.ok("recover --config brant/driftnet.toml");
     assert!(harbour.is_current("brant", 1), "it ran a version that no stage gives it");
 }

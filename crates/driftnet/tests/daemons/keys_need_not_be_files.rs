@@ -270,16 +270,27 @@ fn a_rollback_goes_on_to_the_next_shore_if_the_first_cannot_sign_it() {
 
 #[test]
 fn two_fleets_with_the_same_keys_take_none_of_each_others_records() {
-    let mut harbour = Harbour::empty(&["auk", "brant"]);
-    let outside =
-        |role| format!("--{role}-public {role}.pub --{role}-signer {}", harbour.make_signing_command(role));
+    let [mut harbour, mut trial] = [(); 2].map(|()| Harbour::empty(&["auk", "brant"]));
+    let outside = |role| {
+        let (signer, public) = (harbour.make_signing_command(role), harbour.path(format!("{role}.pub")));
+        format!("--{role}-public {} --{role}-signer {signer}", public.display())
+    };
     let keys = ["root", "release", "rollout"].map(outside).join(" ");
-    launch(&mut harbour, &keys);
-    harbour.ok(&format!("new-fleet trial --model model1 {keys}"));
-    harbour.ok("enrol --fleet trial --out . dinghy");
-    harbour.ok("revoke --fleet trial dinghy");
-    harbour.ok("new-track sorter --fleet trial --model model1");
-    for file in ["trial/amendments", "trial/sorter.track"] {
-        harbour.refused(&format!("import {file} {SHORE}"), &["not signed by this fleet's root key"]);
+    for fleet in [&mut harbour, &mut trial] {
+        launch(fleet, &keys);
+        fleet.release(2);
+        fleet.wait_running("auk", 2);
     }
+    trial.at_shore("rollback 2 --key fleet/rollout.key --out rollback.bundle");
+    trial.ok("revoke --fleet fleet brant");
+    trial.ok("new-track sorter --fleet fleet --model model1");
+    for (file, key) in
+        [("rollback.bundle", "rollout"), ("fleet/amendments", "root"), ("fleet/sorter.track", "root")]
+    {
+        let import = format!("import {} {SHORE}", trial.path(file).display());
+        harbour.refused(&import, &[&format!("not signed by this fleet's {key} key")]);
+    }
+    trial.at_shore("import rollback.bundle");
+    trial.wait_running("auk", 1);
+    assert_eq!(harbour.count("shore", "heard_rollback", 2), 0);
 }

@@ -3,6 +3,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     process::Command,
+    time::Instant,
 };
 
 use rustix::process::Signal;
@@ -444,6 +445,11 @@ fn a_sisters_data_folder_does_not_bring_her_track() {
         assert!(harbour.read("auk/loads").is_empty(), "it ran a track whose label it never had");
     }
     harbour.start("auk");
+    let start = Instant::now();
+    harbour.wait_until("it loads the track, or 100 s have passed", || {
+        !harbour.read("auk/loads").is_empty() || start.elapsed().as_secs() > 100
+    });
+    assert!(harbour.read("auk/loads").is_empty(), "in the end it ran a track whose label it never had");
     harbour.ok("label auk --add gpu --fleet fleet");
     harbour.at_shore("import fleet/amendments");
     harbour.wait_sorting("auk", 2);

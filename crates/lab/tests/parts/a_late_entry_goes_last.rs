@@ -1,5 +1,6 @@
 //! What a shore enters while it is cut off reaches every log, at its end, and no revoked token comes back.
 
+use driftnet_node::wire::Message;
 use driftnet_shore::{Alert, AuditAction, Author, Order, Plan, Role, TokenHash, notes_of_restore};
 
 use crate::{shore_alone::NEW, three_shores::*};
@@ -316,4 +317,34 @@ fn and_it_pauses_a_rollout_that_a_shore_merges_after_it() {
     coast.order(EAST, Order::Resume(NEW));
     coast.wait(3);
     assert_eq!(ALL.map(|shore| coast.view(shore).rollout.unwrap().paused), [false; 3]);
+}
+
+#[test]
+fn a_shore_that_is_cut_off_refuses_a_token_once_the_boats_tell_of_a_revocation_that_it_lacks() {
+    let hear_the_boats = |coast: &mut ThreeShores| {
+        coast.wait(5);
+        let newest = coast.shores[FIRST].node.signed_checkpoint().unwrap().clone();
+        assert_ne!(coast.shores[EAST].node.signed_checkpoint(), Some(&newest));
+        coast.shores[EAST].receive(Message::Checkpoint(newest.clone()));
+        assert_eq!(coast.shores[EAST].node.signed_checkpoint(), Some(&newest));
+    };
+    let mut coast = with_a_token();
+    coast.order(FIRST, make("other", "sound"));
+    coast.set_reach(EAST, Reach::Nothing);
+    coast.order(FIRST, hold(0));
+    hear_the_boats(&mut coast);
+    assert_eq!(accepting(&coast, "leaked"), ALL, "it lacks only a hold");
+
+    coast.order(FIRST, revoke("ci"));
+    // The revocation is no longer the last entry.
+    coast.order(FIRST, hold(0));
+    assert_eq!(accepting(&coast, "leaked"), [EAST]);
+    hear_the_boats(&mut coast);
+    assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+    coast.wait(600);
+    assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+
+    coast.set_reach(EAST, Reach::All);
+    coast.wait(10);
+    assert_eq!((accepting(&coast, "leaked"), accepting(&coast, "sound")), (vec![], ALL.to_vec()));
 }

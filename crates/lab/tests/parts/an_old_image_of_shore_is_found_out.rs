@@ -1,6 +1,6 @@
 //! The boats hand shore its newest checkpoint back, and shore waits for them after a start.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
@@ -257,4 +257,49 @@ fn shore_says_whether_a_boat_knows_of_its_last_order() {
     assert!(harbour.shore.view().no_boat_knows_last_order);
     harbour.meet(1, 1);
     assert!(!harbour.shore.view().no_boat_knows_last_order);
+}
+
+/// The same boats meet both copies, and report to both. Returns how many restores each has entered.
+fn run_together(copies: &mut [Harbour; 2], minutes: u32, lists_pass: bool) -> [usize; 2] {
+    for turn in 0..minutes * 10 {
+        for (here, there) in [(0, 1), (1, 0)] {
+            let (aboard, list) =
+                (copies[there].aboard.clone(), copies[there].shore.signed_missing_list.clone());
+            let copy = &mut copies[here];
+            copy.aboard = copy.aboard.take().into_iter().chain(aboard).max_by_key(number);
+            if lists_pass {
+                copy.shore.receive(Message::MissingList(list));
+            }
+            copy.meet(3, 6);
+            if turn % 20 == 0 {
+                copy.shore.hear(1..=BOATS, |_| {});
+            }
+        }
+    }
+    copies.each_ref().map(Harbour::restores)
+}
+
+/// A restore makes shore pause its rollout, and a hold ends by an entry. Neither may set the other copy off again.
+#[test]
+fn two_copies_of_a_lone_shore_do_not_restore_each_other_for_ever() {
+    let hold = || Order::Hold {
+        boats: Addressees::default(),
+        length: Duration::from_secs(300),
+        on_every_track: true,
+    };
+    for lists_pass in [false, true] {
+        let mut first = Harbour::new();
+        first.order(hold());
+        let mut second = Harbour { shore: ShoreAlone::new(), aboard: first.aboard.clone() };
+        second.shore.skip_to(first.shore.time());
+        second.put_back(first.shore.disk.fork());
+        // Their logs part, and the boats have the first one's checkpoint.
+        second.order(hold());
+        first.order(hold());
+        first.order(hold());
+        let mut copies = [first, second];
+        let settled = run_together(&mut copies, 10, lists_pass);
+        assert!(settled[0] <= 1 && settled[1] == 1, "{settled:?}");
+        assert_eq!(run_together(&mut copies, 30, lists_pass), settled, "lists pass: {lists_pass}");
+    }
 }

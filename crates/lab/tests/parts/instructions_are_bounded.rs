@@ -117,29 +117,47 @@ fn a_hold_is_listed_until_the_boat_confirms_that_very_order() {
     assert!(shore.view().boats.iter().all(|boat| boat.hold.unwrap().confirmed == (boat.id.0 != 9)));
 }
 
-/// Boat 1 obeys an order that a restored shore has lost, whose number is ahead of the clock. Returns whether it counts as
-/// held by a new order, and whether it would take that.
-fn holding_a_boat_that_is_ahead(lead: u32, has_reported: bool) -> (bool, bool) {
+fn restored() -> ShoreAlone {
     let mut shore = ShoreAlone::new();
     shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0);
+    shore
+}
+
+/// Boat 1 obeys an order that shore has lost, whose number is ahead of the clock. Returns whether it counts as held by a
+/// new order, and whether it would take that. If it had reported, it must not need to report again for that.
+fn holding_a_boat_that_is_ahead(mut shore: ShoreAlone, lead: u32, has_reported: bool) -> (bool, bool) {
     let obeyed = shore.clock().0 + 6 + lead;
     shore.hear([if has_reported { 1 } else { 2 }], |report| report.health.shore_hold = Some(obeyed));
     shore.order(hold(boat(1))).unwrap().unwrap();
     shore.wait(600);
+    let passes = |shore: &ShoreAlone| shore.view().boats[0].hold_order.unwrap().number > obeyed;
+    let passed_at_once = passes(&shore);
     shore.hear([1], |report| report.health.shore_hold = Some(obeyed));
-    let BoatView { hold, hold_order, .. } = shore.view().boats.remove(0);
-    (hold.is_none_or(|it| it.confirmed), hold_order.unwrap().number > obeyed)
+    let would_take_it = if has_reported { passed_at_once } else { passes(&shore) };
+    (shore.view().boats[0].hold.is_none_or(|it| it.confirmed), would_take_it)
 }
 
 #[test]
 fn a_new_hold_passes_the_number_of_one_that_shore_has_lost() {
     for has_reported in [true, false] {
         for lead in [0, 1, 500, 1 << 30] {
-            assert_eq!(holding_a_boat_that_is_ahead(lead, has_reported), (false, true), "{lead}");
+            assert_eq!(holding_a_boat_that_is_ahead(restored(), lead, has_reported), (false, true), "{lead}");
         }
         // A captured boat cannot use the numbers up.
-        assert_eq!(holding_a_boat_that_is_ahead(u32::MAX - (1 << 27), has_reported), (false, false));
+        assert_eq!(
+            holding_a_boat_that_is_ahead(restored(), u32::MAX - (1 << 27), has_reported),
+            (false, false)
+        );
     }
+}
+
+#[test]
+fn even_if_shore_does_not_know_that_it_has_lost_anything() {
+    for lead in [0, 1, 500, 1 << 30] {
+        assert_eq!(holding_a_boat_that_is_ahead(ShoreAlone::new(), lead, true), (false, true), "{lead}");
+    }
+    assert_eq!(holding_a_boat_that_is_ahead(ShoreAlone::new(), u32::MAX - (1 << 27), true), (false, false));
+    assert!(!holding_a_boat_that_is_ahead(ShoreAlone::new(), 500, false).0);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod a_clone_speaks_for_nobody;
 mod a_cut_off_shore_is_told_truly;
 mod a_few_boats_decide_nothing;
 mod a_full_second_place_takes_rollbacks;
+mod a_gateway_takes_no_list_as_proof;
 mod a_hold_is_a_length_of_time;
 mod a_late_entry_goes_last;
 mod a_race_shows_every_run;

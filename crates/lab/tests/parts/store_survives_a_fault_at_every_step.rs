@@ -15,7 +15,7 @@ use driftnet_lab::{
     sim::{disk::MemoryDisk, math::SharedMath},
 };
 use driftnet_release::*;
-use driftnet_store::*;
+use driftnet_store::{Kind, *};
 
 const NOW: Duration = Duration::ZERO;
 const CUTS_AT_EACH_STEP: u64 = 6;
@@ -28,6 +28,10 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let rest = vec![
         Job::SaveStarts(TrackName::DEFAULT, 3),
         Job::SaveCountdowns("counted".into()),
+        Job::SaveCheckpoint(Place::Data, "signed".into()),
+        Job::SaveCheckpoint(Place::Data, "signed again".into()),
+        Job::SaveServiceRecord("served".into()),
+        Job::SaveServiceRecord("served again".into()),
         Job::SaveMeasurements(TrackName::DEFAULT, "measured".into()),
         Job::SaveHold(TrackName::DEFAULT, "held".into()),
         Job::SaveRecords(forgotten.clone()),
@@ -134,6 +138,15 @@ fn archived(disk: &dyn Disk) -> Vec<Bytes> {
     volumes.filter_map(|name| disk.read(&Path::new(AUDIT).join(name), 0..4).ok()).collect()
 }
 
+/// Whether a file that each of `saves` replaces has the whole of `confirmed`, or of a later one.
+fn is_it_or_later<'a>(
+    confirmed: &Bytes,
+    saves: impl Iterator<Item = &'a Bytes>,
+    found: Option<Bytes>,
+) -> bool {
+    saves.skip_while(|&it| it != confirmed).any(|it| found.as_ref() == Some(it))
+}
+
 fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bool {
     let removing =
         |release| begun.iter().any(|job| matches!(job, Job::RemoveVersion(gone) if gone == release));
@@ -162,7 +175,22 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveSlowestLoad(_, seconds) => contents.slowest_load_s == *seconds,
         Job::SaveHold(_, it) => contents.hold == driftnet_store::Reading::Found(it.clone()),
         Job::SaveCountdowns(it) => contents.countdowns.as_ref() == Some(it),
-        Job::SaveCheckpoint(_, it) => contents.shores_checkpoint[0].as_ref() == Some(it),
+        Job::SaveCheckpoint(_, it) => {
+            let saves = begun.iter().filter_map(|job| match job {
+                Job::SaveCheckpoint(_, saved) => Some(saved),
+                _ => None,
+            });
+            is_it_or_later(it, saves, contents.shores_checkpoint[0].clone())
+        }
+        Job::SaveServiceRecord(it) => {
+            let saves = begun.iter().filter_map(|job| match job {
+                Job::SaveServiceRecord(saved) => Some(saved),
+                _ => None,
+            });
+            let file = Path::new(SERVICE_RECORD);
+            let Ok(Kind::File { len, .. }) = disk.kind(file) else { return false };
+            is_it_or_later(it, saves, disk.read(file, 0..len).ok())
+        }
         Job::SaveMeasurements(_, it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
@@ -185,7 +213,6 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::ListVolumes
         | Job::ReadVolume(_)
         | Job::SaveSummary { .. }
-        | Job::SaveServiceRecord(_)
         | Job::Scrub(_) => true,
     }
 }

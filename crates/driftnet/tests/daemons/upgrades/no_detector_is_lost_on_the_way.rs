@@ -220,6 +220,8 @@ fn crashes_after_a_rollback_lead_to_the_config_that_the_launcher_had_dropped() {
     let harbour = set_aside(harbour);
     harbour.wait_until("it names its config", || !harbour.status_on("auk", CONFIG)["running"].is_null());
     assert!(harbour.status_on("auk", CONFIG)["running"] == 2, "it fell past its last good config");
+    thread::sleep(Duration::from_secs(40));
+    assert!(harbour.status_on("auk", CONFIG)["running"] == 2, "it did not stay on that config");
 }
 
 /// Without the trial, the reload comes after three minutes. A count that began again after it would take 270 s.

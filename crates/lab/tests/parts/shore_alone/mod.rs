@@ -512,11 +512,16 @@ fn start(
     credentials: Credentials,
 ) -> (Station, Store) {
     let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
-    let settings = Settings {
+    let settings = settings(id, key(0), now.as_secs());
+    (Station::new(settings, Some(credentials), contents, Time(0) + now, now.as_secs() + lead_s), store)
+}
+
+pub fn settings(id: BoatId, key: Secret<role::Boat>, seed: u64) -> Settings {
+    Settings {
         strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
         id,
-        key: key(0),
-        licence: Licence { station: id, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
+        licence: Licence { station: id, key: key.public() }.sign(&FLEET.root, &FLEET.trust),
+        key,
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
         sample_every: Default::default(),
@@ -525,7 +530,6 @@ fn start(
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
             ..Retention::SHORE
         },
-        seed: now.as_secs() + 1000 * driftnet_lab::seed::shift() + (u64::from(id.0) << 32),
-    };
-    (Station::new(settings, Some(credentials), contents, Time(0) + now, now.as_secs() + lead_s), store)
+        seed: seed + 1000 * driftnet_lab::seed::shift() + (u64::from(id.0) << 32),
+    }
 }
