@@ -21,7 +21,8 @@ the gossip. The first plan was changed in these ways. The reasons come from argu
 | Each stage needs an echo. | It waits eight seconds for one. The operator's does not wait if no boat is in range. | Boats on 0.3.0 cannot answer, and one upgraded canary would otherwise stop the rollout of the program itself. After a start, their reports count likewise. |
 
 A shore signs nothing until boats have answered, so an old copy cannot overwrite the evidence against it. A restore is no order
-and brings no checkpoint, so two copies cannot restore each other for ever.
+and brings no checkpoint. That alone did not keep two copies from restoring each other for ever:
+[entry 510](510-are-the-changed-tests-as-strict.md#what-the-new-tests-found) tells of the hold that each gave again.
 
 Three answers must come back even where shore hears one boat. Sending them as reports was rejected, because a relay on 0.3.0
 refuses a batch with an envelope that it does not know. So the call carries the echoes gathered so far, and stops spreading

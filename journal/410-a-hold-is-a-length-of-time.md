@@ -42,7 +42,7 @@ Only the last was built.
   that have reported no higher number. An end also takes the log's very next number, and not the clock's.
 - **"Give the holds again on hearing a higher number" is unsafe as it stands.** A copy of a running shore's memory has
   `hold 0s`, hears of the lost `hold 6h`, and would give the first again over the second. So only an order of this run is
-  given again, and only if the boat's first report of this run is what outnumbers it, or the boat has not reported.
+  given again, and only if the boat's first report of this run is what outnumbers it, or once if the boat has not reported.
 - **The lesser of the count and the wall clock's figure hides a standing hold** when the clock is fast by more than is
   left. `status` now drops the wall's figure if the boat was still held after that had run out.
 - **An order for every track cannot simply be repeated,** since that would replace a later one for a single track.

@@ -259,7 +259,7 @@ fn shore_says_whether_a_boat_knows_of_its_last_order() {
     assert!(!harbour.shore.view().no_boat_knows_last_order);
 }
 
-/// The same boats meet both copies, and report to both. Returns how many restores each has entered.
+/// The same boats meet both copies, and all but one report to both. Returns how many restores each has entered.
 fn run_together(copies: &mut [Harbour; 2], minutes: u32, lists_pass: bool) -> [usize; 2] {
     for turn in 0..minutes * 10 {
         for (here, there) in [(0, 1), (1, 0)] {
@@ -272,22 +272,19 @@ fn run_together(copies: &mut [Harbour; 2], minutes: u32, lists_pass: bool) -> [u
             }
             copy.meet(3, 6);
             if turn % 20 == 0 {
-                copy.shore.hear(1..=BOATS, |_| {});
+                copy.shore.hear(1..BOATS, |_| {});
             }
         }
     }
     copies.each_ref().map(Harbour::restores)
 }
 
-/// A restore makes shore pause its rollout, and a hold ends by an entry. Neither may set the other copy off again.
+/// Each hold that a copy ends, or gives again, is an order, and so can restore the other. That must come to an end.
 #[test]
 fn two_copies_of_a_lone_shore_do_not_restore_each_other_for_ever() {
-    let hold = || Order::Hold {
-        boats: Addressees::default(),
-        length: Duration::from_secs(300),
-        on_every_track: true,
-    };
-    for lists_pass in [false, true] {
+    for (lists_pass, hold_s) in [(false, 300), (true, 300), (false, 86_400), (true, 86_400)] {
+        let length = Duration::from_secs(hold_s);
+        let hold = || Order::Hold { boats: Addressees::default(), length, on_every_track: true };
         let mut first = Harbour::new();
         first.order(hold());
         let mut second = Harbour { shore: ShoreAlone::new(), aboard: first.aboard.clone() };
@@ -299,7 +296,8 @@ fn two_copies_of_a_lone_shore_do_not_restore_each_other_for_ever() {
         first.order(hold());
         let mut copies = [first, second];
         let settled = run_together(&mut copies, 10, lists_pass);
-        assert!(settled[0] <= 1 && settled[1] == 1, "{settled:?}");
-        assert_eq!(run_together(&mut copies, 30, lists_pass), settled, "lists pass: {lists_pass}");
+        let later = run_together(&mut copies, 30, lists_pass);
+        assert!(settled[1] > 0, "the second copy was not found out");
+        assert_eq!(later, settled, "holds of {hold_s} s, and lists pass: {lists_pass}");
     }
 }

@@ -79,9 +79,14 @@ impl Shore {
     }
 
     /// Whether the hold was ordered in this run, under a number that the boat may have been given before.
+    ///
+    /// A checkpoint alone has a hold given again only once, and after that the boat's first report decides. Otherwise two
+    /// copies of shore would outbid each other for as long as one boat is away.
     pub(super) fn is_outnumbered(&self, track: TrackName, boat: BoatId, standing: &StandingHold) -> bool {
         let HoldNumbers { used_up, lost, .. } = &self.hold_numbers;
-        self.is_of_this_run(standing) && standing.number <= *used_up.get(&(track, boat)).unwrap_or(lost)
+        let by_checkpoint = (standing.number == standing.first_number()).then_some(lost);
+        let taken = used_up.get(&(track, boat)).or(by_checkpoint);
+        self.is_of_this_run(standing) && taken.is_some_and(|&it| standing.number <= it)
     }
 
     pub(super) fn is_of_this_run(&self, standing: &StandingHold) -> bool {
