@@ -9,7 +9,7 @@ The drill and the examples have not changed, and no test has a new seed or is ne
 
 ## Eased
 
-The first four matter most.
+The first four matter most. [All nine are restored](#what-is-restored).
 
 | Test | What was eased | What would restore it |
 |---|---|---|
@@ -57,3 +57,36 @@ The new tests were skimmed, and each asserts something. Three places are weak.
 - `after_a_start_an_admins_request_waits_for_a_boat` gives the request only as long as ten calls of `status` take. A request
   that was merely slow would look like one that waits.
 - `store_survives_a_fault_at_every_step` never saves a checkpoint or a service record, and would count any service record as kept.
+
+## What is restored
+
+| Test | Now |
+|---|---|
+| `mixed-fleet` | `at_sea.py` has its steps, from 0.3.0 and from 0.2.0: rollbacks around an upgraded canary, a rollback that old boats miss while they are off, and a new package on each boat. No script runs 0.1.0, so only the vectors and fixtures speak for that release. |
+| `old-manual` | `verify/upgrade/old_manual` runs the drill of 70d2d7fd, as a step of CI. |
+| The revoked shore and the old gateway | `a_gateway_takes_no_list_as_proof.rs` hands a gateway all that the true shore says but its testimony, in virtual time. Its control adds the testimony. |
+| `is_repeat` | It needs the entry of a rotation between the two stages, and the same boats. `test_repeats.py` draws its lines. |
+| The two fleets | Both run a version 2, and the one's rollback is imported at the other. |
+| The hold's number | `even_if_shore_does_not_know_that_it_has_lost_anything` tries each lead with no restore. |
+| The config after crashes | It is asserted at once, and again after 40 s. |
+| The sister's track | The boat is watched during two releases, and then for 100 s of one run. |
+| `copy_the_data_folder` | Only `copy_a_nameless_data_folder` waits. |
+
+`store_survives_a_fault_at_every_step` now saves a checkpoint and a service record, replaces each, and demands the whole of
+the one or the other. Two claims of entry 400 had no test, and now have: that a shore which is cut off refuses tokens once the
+boats tell of a revocation, and that two copies of a lone shore do not restore each other for ever.
+
+## What the new tests found
+
+The second claim was false. With a hold on every boat and one boat away, two copies that did not hear each other's lists entered 20
+and 21 restores in 40 minutes, with no end in sight. Each gave the hold again every six seconds, to pass the number in the other's
+checkpoint. That entry is an order, so it brought a checkpoint that the other lacked. With every boat reporting, the test had
+settled at two restores each, which hid the fault.
+
+| Option | What goes wrong |
+|---|---|
+| Sign no checkpoint for a hold that is given again | The fleet would not know its number, so an old image could use that number twice. |
+| **Give a hold again only once on a checkpoint's word** | If a second checkpoint outnumbers it too, a boat that was away takes the hold only after its first report. It is not shown as held before that. |
+
+Each copy now enters at most two restores in that test, and none after the first ten minutes. Our first assertion, of at most
+one each, was a wrong guess: the end of a hold is an order too.

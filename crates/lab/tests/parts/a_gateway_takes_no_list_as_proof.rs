@@ -74,7 +74,7 @@ fn reports_sent(has_shores_key: bool) -> usize {
         }
         let report = shore.report(2).sign(&key(2), &FLEET.trust);
         let envelopes = vec![Envelope { priority: Priority::Soon, report }];
-        let body = Body::Messages(vec![Message::Reports(Batch { to: GATEWAY, number, hops: 1, envelopes })]);
+        let body = Body::Messages(vec![Message::Reports(Batch { to: GATEWAY, number, hops: 5, envelopes })]);
         let generation = gateway.keyring().generation();
         gateway.handle_frame(now, &Frame { sender: BoatId(2), generation, body, is_floor: false });
         gateway.handle_timeout(now);
@@ -96,5 +96,6 @@ fn a_revoked_shore_that_borrows_the_true_ones_lists_gets_no_report() {
 
 #[test]
 fn the_shore_that_signs_the_challenge_gets_them() {
-    assert!(reports_sent(true) > 100);
+    let reports = reports_sent(true);
+    assert!(reports > 100, "{reports}");
 }
