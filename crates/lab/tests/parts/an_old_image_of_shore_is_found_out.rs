@@ -1,6 +1,6 @@
 //! The boats hand shore its newest checkpoint back, and shore waits for them after a start.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
@@ -257,4 +257,47 @@ fn shore_says_whether_a_boat_knows_of_its_last_order() {
     assert!(harbour.shore.view().no_boat_knows_last_order);
     harbour.meet(1, 1);
     assert!(!harbour.shore.view().no_boat_knows_last_order);
+}
+
+/// The same boats meet both copies, and all but one report to both. Returns how many restores each has entered.
+fn run_together(copies: &mut [Harbour; 2], minutes: u32, lists_pass: bool) -> [usize; 2] {
+    for turn in 0..minutes * 10 {
+        for (here, there) in [(0, 1), (1, 0)] {
+            let (aboard, list) =
+                (copies[there].aboard.clone(), copies[there].shore.signed_missing_list.clone());
+            let copy = &mut copies[here];
+            copy.aboard = copy.aboard.take().into_iter().chain(aboard).max_by_key(number);
+            if lists_pass {
+                copy.shore.receive(Message::MissingList(list));
+            }
+            copy.meet(3, 6);
+            if turn % 20 == 0 {
+                copy.shore.hear(1..BOATS, |_| {});
+            }
+        }
+    }
+    copies.each_ref().map(Harbour::restores)
+}
+
+/// Each hold that a copy ends, or gives again, is an order, and so can restore the other. That must come to an end.
+#[test]
+fn two_copies_of_a_lone_shore_do_not_restore_each_other_for_ever() {
+    for (lists_pass, hold_s) in [(false, 300), (true, 300), (false, 86_400), (true, 86_400)] {
+        let length = Duration::from_secs(hold_s);
+        let hold = || Order::Hold { boats: Addressees::default(), length, on_every_track: true };
+        let mut first = Harbour::new();
+        first.order(hold());
+        let mut second = Harbour { shore: ShoreAlone::new(), aboard: first.aboard.clone() };
+        second.shore.skip_to(first.shore.time());
+        second.put_back(first.shore.disk.fork());
+        // Their logs part, and the boats have the first one's checkpoint.
+        second.order(hold());
+        first.order(hold());
+        first.order(hold());
+        let mut copies = [first, second];
+        let settled = run_together(&mut copies, 10, lists_pass);
+        let later = run_together(&mut copies, 30, lists_pass);
+        assert!(settled[1] > 0, "the second copy was not found out");
+        assert_eq!(later, settled, "holds of {hold_s} s, and lists pass: {lists_pass}");
+    }
 }
