@@ -61,6 +61,13 @@ fn and_a_rollback_soon_gets_past_its_only_relay_on_a_channel() {
     assert!(!any_fails(100, |seed| heard_s(seed).is_none_or(|after| after > 10.0)), "a rollback was held up");
 }
 
+/// The relay's first frame to the next boat is lost on one seed in five.
+#[test]
+fn and_past_its_only_relay_on_links() {
+    let is_late = |seed| is_heard_after(&play(seed, 120, "links", "250kbps", "40s", &a_rollback()), 10.0);
+    assert!(!any_fails(60, is_late), "a rollback was held up");
+}
+
 fn past_a_spoilt_relay(seed: u64, rate: &str, limit: &str) -> Report {
     let mut scenario = Scenario { seed, ..harbour(120, "channel", rate, limit, &a_rollback()) };
     scenario.radio.interference = 1.3;

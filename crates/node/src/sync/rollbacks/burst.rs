@@ -9,6 +9,9 @@
 //! - [`Repeats`], by a few boats drawn by lot, which get past a hidden sender's symbols;
 //! - one frame halfway, from a boat with an [outlier](super::outliers) in range, since on real air the crowd's volleys can
 //!   spoil the relay's. Under a cap on the slowest radios, hellos are too rare to show an outlier, so boats are drawn by lot too.
+//!
+//! On links under a cap, only the first volley goes to a whole crowd at once. The others go to one neighbour at a time, which
+//! can take a minute. So an outlier gets a frame of its own with each volley, and another halfway between.
 
 use std::time::Duration;
 
@@ -72,7 +75,7 @@ impl Burst {
 
     /// Call for each regular hello.
     pub fn hear_hello(&mut self, cx: &Context, interface: &Interface, sender: BoatId) {
-        if interface.radio.kind == RadioKind::Channel {
+        if interface.radio.kind == RadioKind::Channel || interface.radio.is_capped() {
             self.outliers.hear_hello(cx, interface, sender);
         }
     }
@@ -94,7 +97,15 @@ impl Burst {
         if is_between || is_volley {
             let rollbacks = self.owed.iter().map(|(rollback, _)| rollback.clone());
             let frame = Vec::from_iter([Message::Hello(digest)].into_iter().chain(rollbacks));
-            interface.send(cx, Class::Rollback, None, &frame);
+            let is_on_links = interface.radio.kind == RadioKind::Links;
+            if is_volley || !is_on_links {
+                interface.send(cx, Class::Rollback, None, &frame);
+            }
+            if is_on_links {
+                for outlier in self.outliers.in_range(cx.now) {
+                    interface.send(cx, Class::Rollback, Some(outlier), &frame);
+                }
+            }
             if is_volley {
                 self.plan_next_volley(cx, interface, wire::size(&frame));
             }
@@ -116,7 +127,7 @@ impl Burst {
 
     /// When to send alone, before a volley that is so far `ahead`, if this boat may be its crowd's only relay.
     fn moment_between(&self, cx: &mut Context, interface: &Interface, ahead: Duration) -> Option<Time> {
-        if self.outliers.is_any_in_range(cx.now) {
+        if self.outliers.in_range(cx.now).next().is_some() {
             return Some(cx.now + ahead / 2);
         }
         let cannot_tell = ahead > CAP_WINDOW / 2 && interface.egress.listeners() > 2 * DRAWN;

@@ -13,12 +13,15 @@ const QUICKER: u32 = 4;
 const GAPS: u8 = 2;
 /// The largest crowd says so many hellos in about 25 s.
 const KEPT: usize = 128;
+/// Each outlier may get frames of its own, so made-up ones can cost no more than this many.
+const MOST_OUTLIERS: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Outliers {
     /// Who said hello and when, and after how many short gaps in a row.
     hellos: Recent<(BoatId, Time, u8), KEPT>,
-    in_range_until: Time,
+    /// The outliers that were last heard, and until when each counts as in range.
+    found: Recent<(BoatId, Time), MOST_OUTLIERS>,
 }
 
 impl Outliers {
@@ -29,11 +32,12 @@ impl Outliers {
         let gaps = last.map_or(0, |(.., gaps)| GAPS.min(gaps + 1));
         self.hellos.push((sender, cx.now, gaps));
         if gaps == GAPS {
-            self.in_range_until = cx.now + own;
+            self.found.take(|it| it.0 == sender);
+            self.found.push((sender, cx.now + own));
         }
     }
 
-    pub fn is_any_in_range(&self, now: Time) -> bool {
-        now < self.in_range_until
+    pub fn in_range(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.found.iter().filter(move |&&(_, until)| now < until).map(|&(boat, _)| boat)
     }
 }
