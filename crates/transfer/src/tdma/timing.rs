@@ -99,12 +99,16 @@ impl Timing {
         Self::new(now, config, schedule, limits, earliest_arrival(beacon, &schedule))
     }
 
-    /// Hearing again of a renewal that an `earlier` timing had gives no more time. Otherwise boats that leave a schedule
-    /// at different moments would keep bringing each other back. Returns `None` if the lease has run out.
+    /// A renewal gives only as much more time as it is later than the one that an `earlier` timing had. Otherwise boats
+    /// that leave a dead schedule at different moments would bring each other back. One that is a whole lease later counts
+    /// in full, however long it took to come. Returns `None` if the lease has run out.
     pub fn after(mut self, now: Time, earlier: Option<&Self>) -> Option<Self> {
-        let name = |it: &Schedule| (it.stream, it.coordinator, it.latency, it.expires);
-        if let Some(earlier) = earlier.filter(|it| name(&it.schedule) == name(&self.schedule)) {
-            self.lease_ends = earlier.lease_ends;
+        let name = |it: &Schedule| (it.stream, it.coordinator, it.latency);
+        if let Some(earlier) = earlier.filter(|it| name(&it.schedule) == name(&self.schedule))
+            && let Some(later_by) = self.schedule.expires.checked_sub(earlier.schedule.expires)
+            && later_by < self.limits.lease.as_micros() as u64
+        {
+            self.lease_ends = self.lease_ends.min(earlier.lease_ends + later_by);
         }
         (self.clock.read(now) < self.lease_ends).then_some(self)
     }
@@ -349,7 +353,10 @@ mod tests {
         let mut first = join(200, None, SCHEDULE).unwrap();
         assert!(first.advance(Time(0) + seconds(279)) && !first.advance(Time(0) + seconds(281)));
         assert!(join(279, Some(&first), SCHEDULE).is_some() && join(281, Some(&first), SCHEDULE).is_none());
-        assert!(join(281, Some(&first), Schedule { expires: SCHEDULE.expires + 1, ..SCHEDULE }).is_some());
+        let later_by = |s: u64| Schedule { expires: SCHEDULE.expires + s * 1_000_000, ..SCHEDULE };
+        let rejoins = |second, renewal| join(second, Some(&first), renewal).is_some();
+        assert!(rejoins(281, later_by(27)) && rejoins(306, later_by(27)) && !rejoins(308, later_by(27)));
+        assert!(rejoins(900, later_by(80)));
     }
 
     #[test]
