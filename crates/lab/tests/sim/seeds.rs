@@ -31,6 +31,10 @@ impl Figures {
         self.0[self.0.len() - 1]
     }
 
+    pub fn count_over(&self, limit: f64) -> usize {
+        self.0.iter().filter(|&&figure| figure > limit).count()
+    }
+
     /// A mean or a median hides a few bad runs, so no single one may be over `spread` times the limit.
     #[track_caller]
     pub fn assert_under(&self, usual: fn(&Self) -> f64, limit: f64, spread: f64) {

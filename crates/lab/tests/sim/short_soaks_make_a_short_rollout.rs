@@ -18,10 +18,11 @@ fn seconds_to_complete(seed: u64) -> f64 {
 #[test]
 #[should_panic(expected = "the rollout took longer than on 0.1.0")]
 fn it_is_complete_in_55_seconds() {
-    let seconds = Figures::over_seeds(24, seconds_to_complete);
+    let seconds = Figures::over_seeds(200, seconds_to_complete);
     let (median, worst) = (seconds.median(), seconds.worst());
     println!("{median:.0} s, and {worst:.0} s at worst");
     assert!(median < 80.0 && worst < 200.0, "the bug has grown");
-    assert!((1..=16).filter(|&seed| seconds_to_complete(seed) > 85.0).count() <= 1, "the bug has grown");
+    // Noise has shore draw more boats on about one seed in 15. See journal/402-three-tests-that-passed-by-luck.md.
+    assert!(seconds.count_over(85.0) <= 20, "the bug has grown");
     assert!(worst < 55.0, "the rollout took longer than on 0.1.0");
 }
