@@ -1,7 +1,7 @@
 //! Lasting falls beside steady neighbours, which accuse a release even once those neighbours run it too.
 //!
 //! No lot chose the two sides, so chance cannot be reckoned. Instead the falls must follow the release in a way that weather
-//! does not: they came with each boat's own switch, or they lie scattered, or they struck most of a stage, or half the fleet.
+//! does not: they came with each boat's own switch, or they lie scattered and came at one age, or they struck most of a stage, or half the fleet.
 
 use driftnet_base::{BitSet, BoatId, BoatMap};
 
@@ -9,8 +9,9 @@ use crate::{
     Boat, Toss,
     constants::{
         CLUMPING, FEWEST_ACCUSING, FEWEST_SCATTERED, LASTING_FALLS_ONE_IN, LASTING_S, ONE_NEIGHBOURHOOD,
-        WINDOW_SLOTS,
+        SHORTEST_LEAD_S, WINDOW_SLOTS, WITNESSES,
     },
+    odds::median,
     plain::{Falls, Sides},
     standing::{Fall, Staged, Standings},
 };
@@ -38,6 +39,7 @@ impl<'a> Standings<'a> {
             sides.push(Sides { is_makeshift: true, ..side });
         }
         if lasting.len() >= enough.max(FEWEST_SCATTERED)
+            && self.fell_at_one_age(&lasting)
             && let Some(spared) = self.spared_among(&lasting)
             && !self.others_show_weather()
         {
@@ -85,6 +87,24 @@ impl<'a> Standings<'a> {
     /// The last stage uses up the controls, and so does a stage that is widened again and again.
     fn may_lack_controls(&self) -> bool {
         self.scene.is_last() || self.scene.plan.lots.is_extra
+    }
+
+    /// Whether the boats of earlier stages fell earlier, by about as much as they had switched earlier. A storm does not know
+    /// the stages. It can look scattered, though, since boats move, and mates on the tour need not be close.
+    fn fell_at_one_age(&self, fallen: &[&Staged]) -> bool {
+        let age_and_ago_s = |side: &[&Staged]| {
+            let age_s = |it: &&Staged| it.fall.map_or(0.0, |fall| f64::from(fall.at_s));
+            let ago_s = |it: &&Staged| f64::from(self.ran_by_now_s(it.boat)) - age_s(it);
+            (side.len() >= WITNESSES)
+                .then(|| (median(side.iter().map(age_s)), median(side.iter().map(ago_s))))
+        };
+        (0..self.scene.planned).any(|stage| {
+            let (earlier, later): (Vec<_>, Vec<_>) = fallen.iter().copied().partition(|it| it.stage <= stage);
+            age_and_ago_s(&earlier).zip(age_and_ago_s(&later)).is_some_and(|(earlier, later)| {
+                let lead_s = earlier.1 - later.1;
+                lead_s >= SHORTEST_LEAD_S && lead_s > 2.0 * (earlier.0 - later.0).abs()
+            })
+        })
     }
 
     /// The mates of these boats that have not fallen, if the falls lie scattered. Weather strikes neighbours together, so

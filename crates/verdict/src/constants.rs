@@ -92,6 +92,8 @@ pub const LASTING_S: u32 = 180;
 pub const LASTING_FALLS_ONE_IN: usize = 20;
 /// Scattered falls count on this many boats, which is over half a neighbourhood. The edge of a storm scatters fewer. Tuned.
 pub const FEWEST_SCATTERED: usize = 16;
+/// A storm sets in over about a minute, so it can reach some boats this much sooner than others.
+pub const SHORTEST_LEAD_S: f64 = 90.0;
 /// Falls lie scattered if the share of the fallen boats' mates that are down exceeds the fleet's by less than this. A guess.
 pub const CLUMPING: f64 = 0.1;
 /// All the boats of a fleet this small are neighbours, since one radio reaches about as many.

@@ -240,6 +240,15 @@ fn boats_whose_program_knows_no_checkpoints_answer_by_their_reports() {
 }
 
 #[test]
+fn and_one_such_report_is_enough_for_a_tokens_rollback() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    harbour.give(Order::Abort(NEW), token());
+    (0..5).for_each(|_| harbour.shore.hear([1], |_| {}));
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
 fn a_roster_that_is_shorter_than_the_checkpoints_bars_the_all_clear() {
     let mut harbour = Harbour::new();
     harbour.forge(|it| it.last_boat += 1);

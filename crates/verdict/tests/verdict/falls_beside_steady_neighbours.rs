@@ -42,15 +42,21 @@ fn so_is_a_late_fall_of_most_of_a_stage() {
 }
 
 #[test]
-fn so_is_a_late_fall_of_many_scattered_boats() {
+fn so_is_a_late_fall_of_many_scattered_boats_at_one_age() {
     for (stages, one_in) in [(&[6, 50, 200][..], 3), (&[6, 50, 200], 7), (&[27, 225, 900], 10)] {
-        assert!(recalls(&mut long_after(stages), 330, |boat| boat.id.0 % one_in == 0), "{stages:?}");
+        let mut fleet = long_after(stages);
+        let is_recalled = [300, 300, 330].into_iter().enumerate().any(|(stage, span_s)| {
+            let aged = fleet.stages[stage].0.clone();
+            let has_aged = |boat: &Member| aged.as_ref().is_none_or(|it| it.contains(boat.id.0));
+            recalls(&mut fleet, span_s, |boat| boat.id.0 % one_in == 0 && has_aged(boat))
+        });
+        assert!(is_recalled, "{stages:?}");
     }
 }
 
 #[test]
 fn a_late_fall_of_fewer_boats_only_alerts() {
-    for (stages, one_in) in [(&[12][..], 3), (&[9, 30], 3), (&[6, 50, 200], 13), (&[27, 225, 900], 20)] {
+    for (stages, one_in) in [(&[12][..], 3), (&[9, 30], 3), (&[6, 50, 200], 3), (&[27, 225, 900], 10)] {
         let mut fleet = long_after(stages);
         assert!(!recalls(&mut fleet, 900, |boat| boat.id.0 % one_in == 0), "{stages:?}");
         assert!(fleet.finding().alert.is_some());

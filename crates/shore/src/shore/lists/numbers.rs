@@ -21,13 +21,27 @@ pub(crate) struct HoldNumbers {
     found: (u32, Epoch),
     /// The highest number that the fleet has seen, of an order that the log lacks.
     lost: u32,
-    /// For each boat that has reported, the highest number that its first report showed to be used up.
-    used_up: BTreeMap<(TrackName, BoatId), u32>,
+    first_words: BTreeMap<(TrackName, BoatId), FirstWord>,
+}
+
+/// The order that a boat's first report named.
+#[derive(Clone, Copy)]
+struct FirstWord {
+    obeyed: u32,
+    came_in_a_restore: bool,
+}
+
+impl HoldNumbers {
+    /// The highest number that this boat cannot take. As a rule, one that names an order of this shore's has heard that very
+    /// order. A checkpoint can show otherwise long after the report.
+    fn used_up(&self, FirstWord { obeyed, came_in_a_restore }: FirstWord) -> u32 {
+        if obeyed <= self.lost || came_in_a_restore { obeyed } else { obeyed - 1 }
+    }
 }
 
 impl Default for HoldNumbers {
     fn default() -> Self {
-        Self { found: (0, Epoch::FIRST), lost: 0, used_up: BTreeMap::new() }
+        Self { found: (0, Epoch::FIRST), lost: 0, first_words: BTreeMap::new() }
     }
 }
 
@@ -53,10 +67,8 @@ impl Shore {
     pub(crate) fn note_first_word(&mut self, boat: BoatId) {
         let Some(report) = self.reports.report(boat) else { return };
         let obeyed = report.health.shore_hold.filter(|&it| self.is_credible(it)).unwrap_or(0);
-        // As a rule, a boat that names one of this shore's orders has heard that very order.
-        let may_be_another = obeyed <= self.hold_numbers.lost || self.state.branches.awaits_catching_up();
-        let used_up = if may_be_another { obeyed } else { obeyed - 1 };
-        self.hold_numbers.used_up.entry((self.track, boat)).or_insert(used_up);
+        let word = FirstWord { obeyed, came_in_a_restore: self.state.branches.awaits_catching_up() };
+        self.hold_numbers.first_words.entry((self.track, boat)).or_insert(word);
     }
 
     /// An order's number is at least this, which as a rule is enough to pass those of a lost log.
@@ -69,8 +81,9 @@ impl Shore {
         let tables = self.other_tracks.values().map(|it| &it.reports).chain([&self.reports]);
         let obeyed =
             tables.flat_map(|it| boats.iter().filter_map(|boat| it.report(BoatId(boat))?.health.shore_hold));
-        let used_up = self.hold_numbers.used_up.iter().filter(|((_, boat), _)| boats.contains(boat.0));
-        let named = obeyed.filter(|&it| self.is_credible(it)).chain(used_up.map(|(_, &number)| number));
+        let words = self.hold_numbers.first_words.iter().filter(|((_, boat), _)| boats.contains(boat.0));
+        let used_up = words.map(|(_, &word)| self.hold_numbers.used_up(word));
+        let named = obeyed.filter(|&it| self.is_credible(it)).chain(used_up);
         named.chain([self.hold_numbers.lost]).max().filter(|&it| it > self.state.instructions.last_number())
     }
 
@@ -83,10 +96,10 @@ impl Shore {
     /// A checkpoint alone has a hold given again only once, and after that the boat's first report decides. Otherwise two
     /// copies of shore would outbid each other for as long as one boat is away.
     pub(super) fn is_outnumbered(&self, track: TrackName, boat: BoatId, standing: &StandingHold) -> bool {
-        let HoldNumbers { used_up, lost, .. } = &self.hold_numbers;
-        let by_checkpoint = (standing.number == standing.first_number()).then_some(lost);
-        let taken = used_up.get(&(track, boat)).or(by_checkpoint);
-        self.is_of_this_run(standing) && taken.is_some_and(|&it| standing.number <= it)
+        let numbers = &self.hold_numbers;
+        let by_checkpoint = (standing.number == standing.first_number()).then_some(numbers.lost);
+        let taken = numbers.first_words.get(&(track, boat)).map(|&it| numbers.used_up(it)).or(by_checkpoint);
+        self.is_of_this_run(standing) && taken.is_some_and(|it| standing.number <= it)
     }
 
     pub(super) fn is_of_this_run(&self, standing: &StandingHold) -> bool {

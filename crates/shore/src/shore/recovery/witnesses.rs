@@ -27,6 +27,8 @@ pub(super) struct Witnesses {
     are_needed: bool,
     /// The boats that have answered since the start, until there are enough.
     answered: BTreeSet<BoatId>,
+    /// When the first boat answered or reported.
+    first_heard_at: Option<Time>,
     /// Since when enough boats have answered or reported.
     reporting_since: Option<Time>,
     are_enough: bool,
@@ -71,6 +73,7 @@ impl Shore {
             heard.extend(boats.iter().filter(|&&it| shore.reports.since_start(it).is_some()).take(needed));
         });
         let (now, witnesses) = (self.now, &mut self.recovery.witnesses);
+        witnesses.first_heard_at = witnesses.first_heard_at.or((!heard.is_empty()).then_some(now));
         witnesses.reporting_since = witnesses.reporting_since.or((heard.len() >= needed).then_some(now));
         let has_waited = witnesses.reporting_since.is_some_and(|since| now - since >= ECHO_TIMEOUT);
         // Until a first boat has answered, the call goes on for the sake of one that is upgraded later.
@@ -108,8 +111,9 @@ impl Shore {
 
     /// A rollback that a token has ordered waits only for this.
     pub(crate) fn has_a_first_witness(&self) -> bool {
-        let Witnesses { answered, .. } = &self.recovery.witnesses;
-        self.awaited_witnesses().is_none() || !answered.is_empty() && self.overtaken().is_none()
+        let Witnesses { answered, first_heard_at, .. } = &self.recovery.witnesses;
+        let has_one = !answered.is_empty() || first_heard_at.is_some_and(|at| self.now - at >= ECHO_TIMEOUT);
+        self.awaited_witnesses().is_none() || has_one && self.overtaken().is_none()
     }
 
     /// Whether the boats have had their chance to hand back a later checkpoint, and some boat would keep a new one.
