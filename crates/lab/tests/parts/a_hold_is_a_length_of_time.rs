@@ -159,6 +159,17 @@ fn a_number_that_the_fleet_has_seen_is_passed_though_it_comes_late() {
 }
 
 #[test]
+fn also_after_the_boat_has_seemed_to_confirm_it() {
+    let mut shore = ShoreAlone::new();
+    let number = give(&mut shore, hold(600));
+    obey(&mut shore, number);
+    let Station::Shore(inner) = &mut shore.node else { panic!("it is shore") };
+    inner.note_hold_number(number, false);
+    shore.wait(3);
+    assert!(listed_for(&shore, 1).is_some_and(|(again, _)| again > number));
+}
+
+#[test]
 fn no_old_order_is_given_again_or_ended_over_one_that_is_lost() {
     for (is_restored, has_reported) in [(true, true), (true, false), (false, true)] {
         let mut shore = ShoreAlone::new();

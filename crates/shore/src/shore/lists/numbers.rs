@@ -28,14 +28,16 @@ pub(crate) struct HoldNumbers {
 #[derive(Clone, Copy)]
 struct FirstWord {
     obeyed: u32,
-    came_in_a_restore: bool,
+    /// Shore knew by then that it had lost orders which may have had this number.
+    may_be_another: bool,
 }
 
 impl HoldNumbers {
     /// The highest number that this boat cannot take. As a rule, one that names an order of this shore's has heard that very
-    /// order. A checkpoint can show otherwise long after the report.
-    fn used_up(&self, FirstWord { obeyed, came_in_a_restore }: FirstWord) -> u32 {
-        if obeyed <= self.lost || came_in_a_restore { obeyed } else { obeyed - 1 }
+    /// order. A later checkpoint shows otherwise if a lost order had the same number. One that names a higher number may come
+    /// from a shore that has since replaced this one, whose orders must stand.
+    fn used_up(&self, FirstWord { obeyed, may_be_another }: FirstWord) -> u32 {
+        if may_be_another || obeyed == self.lost { obeyed } else { obeyed - 1 }
     }
 }
 
@@ -67,8 +69,11 @@ impl Shore {
     pub(crate) fn note_first_word(&mut self, boat: BoatId) {
         let Some(report) = self.reports.report(boat) else { return };
         let obeyed = report.health.shore_hold.filter(|&it| self.is_credible(it)).unwrap_or(0);
-        let word = FirstWord { obeyed, came_in_a_restore: self.state.branches.awaits_catching_up() };
-        self.hold_numbers.first_words.entry((self.track, boat)).or_insert(word);
+        let may_be_another = obeyed <= self.hold_numbers.lost || self.state.branches.awaits_catching_up();
+        self.hold_numbers
+            .first_words
+            .entry((self.track, boat))
+            .or_insert(FirstWord { obeyed, may_be_another });
     }
 
     /// An order's number is at least this, which as a rule is enough to pass those of a lost log.
