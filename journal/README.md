@@ -53,7 +53,7 @@ These entries use some names that have since changed, which [the old words](word
 | **Speed** | [links](11-links.md) · [the beat](12-the-beat.md) · [blends](13-blends.md) · [where the time goes](14-where-the-time-goes.md) · [who matters in an election](39-followings.md) · [bad weather](40-bad-weather.md) · [delegates](58-delegates.md) · [rests under a cap](59-rests.md) · [positions](62-positions.md) · [what the election got wrong](66-what-the-election-got-wrong.md) · [a cheaper cap, and slow radios](67-a-cheaper-cap-and-slow-radios.md) · [spells, a slow start, and guests](69-spells-and-guests.md) · [elections in fades, and with wide sense](71-elections-in-fades-and-wide-sense.md) · [deltas](06-deltas.md) · [tensors](28-tensors.md) |
 | **Rollouts** | [the reports' way home](17-the-way-home.md) · [the verdict](18-the-verdict.md) · [shore alone](19-shore-alone.md) · [musters and shouts](34-musters-and-shouts.md) · [a quorum](44-a-quorum.md) · [silence, restarts and doubt](50-silence-restarts-and-doubt.md) · [alerts, and lies about reports](51-alerts-and-lies-about-reports.md) |
 | **Trouble** | [rare chunks and stale islands](25-starvation-and-islands.md) · [boats far behind](65-boats-far-behind.md) · [wrong symbols](26-wrong-symbols.md) · [liars](27-liars.md) · [fifty captured boats](41-noise.md) · [the floor under noise](42-the-floor-under-noise.md) · [what their words achieve](43-deceit.md) · [records under attack](52-records-under-attack.md) · [bounds on hearsay](53-bounds-on-hearsay.md) · [every bug, and how it was found](bugs.md) · [a search for attacks](63-a-search-for-attacks.md) · [signed talk again](68-signed-talk-again.md) |
-| **An old shore** | [the fleet is shore's witness](400-the-fleet-is-shores-witness.md) · [two faults of a long life](401-two-faults-of-a-long-life.md) |
+| **An old shore** | [the fleet is shore's witness](400-the-fleet-is-shores-witness.md) · [two faults of a long life](401-two-faults-of-a-long-life.md) · [three tests that passed by luck](402-three-tests-that-passed-by-luck.md) |
 | **Shape** | [the reshaping](54-the-reshaping.md) · [one egress](55-one-egress.md) |
 | **Measuring** | [every run of the independent checks](checks.md) · [the results as they then stood](results-to-0.1.0.md) · [the simulator](07-the-simulator.md) · [what a run costs](57-what-a-run-costs.md) · [the rig](10-the-rig.md) · [real processes](15-real-processes.md) · [many machines](37-many-machines.md) · [what real processes lost](47-what-real-processes-lost.md) · [peers and sweeps](16-peers-and-sweeps.md) · [networks that we did not write](38-foreign-networks.md) · [the swarm](24-the-swarm.md) · [a wider swarm](64-a-wider-swarm.md) · [settled, strictly](33-strictly-settled.md) · [backlogs](45-backlogs.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) |
 | **Using it** | [the daemon](09-the-daemon.md) · [the dashboard](29-the-dashboard.md) · [the doctor](30-the-doctor.md) · [the cap](31-the-cap.md) · [the package](32-the-package.md) · [the drill](36-the-drill.md) · [running unattended](60-running-unattended.md) · [pipelines and forecasts](61-pipelines-and-forecasts.md) · [the fleet as a pipe](70-the-fleet-as-a-pipe.md) · [libraries](libraries.md) |

@@ -530,6 +530,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | A lost list holds up a stage | fixed | [20.40](20.40-a-lost-list-holds-up-a-stage.md) |
 | 20. Stalls and the cap | The forecast takes a late start for a slow pace | fixed | [20.41](20.41-a-late-start-is-taken-for-a-slow-pace.md) |
 | 20. Stalls and the cap | Talk alone holds up a pull under a cap | fixed | [20.56](20.56-talk-alone-holds-up-a-pull.md) |
+| 20. Stalls and the cap | On capped links, a rollback waits its turn at a crowd's only relay | partly fixed | [402](../402-three-tests-that-passed-by-luck.md) |
+| 20. Stalls and the cap | A late renewal brings back a dead liar's schedule | fixed | [402](../402-three-tests-that-passed-by-luck.md) |
+| 20. Stalls and the cap | A liar's latency passes into later schedules | open | [402](../402-three-tests-that-passed-by-luck.md) |
 | 21. Rotations | An upload that crosses a rotation is called published, and does not exist | fixed | [21.10](21.10-an-upload-crosses-a-rotation.md) |
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
