@@ -38,6 +38,9 @@ That is `Trust::crossing_to`, a pure function of the two chains and the rollback
 **The independent check found that last sentence unsafe.** A rotation that fails to list a release also erases its rollback. So a crew rolls back version 2, takes a stale rotation, crosses, and runs version 2 again. No record is left
 from which a station or the root could know. We could demand a rollback of every such release, but the commonest split is a stale rotation that missed the very release that the rest of the fleet runs. So `reunite` names them, and wants
 a rollback or `--revive`. The check also gave `reunite` an export from before a release that `own` had withdrawn, which it then did not see. It now wants one from after shore's last rotation.
+Labels are outside the rule too: one that `own` had taken away came back, and the boat loaded that track. `reunite` names each label and track that only `own` has changed, in the same way.
+
+The check found rules 1 to 3 sound. It added that a later thief of `other`'s root can take a boat that has yet to cross, as with any boat that has missed a rotation. Its smaller finds are [open](bugs/README.md).
 
 **What it cannot do.** If a thief has rotated the root on a boat's branch, the owner lacks the key of rule 2. That is the price of the first point, and such a boat must be provisioned again.
 

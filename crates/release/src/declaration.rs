@@ -223,14 +223,14 @@ impl Trust {
         self.declared.iter().any(|known| known.replaces(declared))
     }
 
-    /// A declaration that `merged` has lost, though it has no later one about the same label. One folder never signs such a pair.
-    pub fn declaration_lost_in(&self, merged: &Self) -> Option<&Subject> {
-        let stands = |old: &Declared| {
+    /// The declarations that `merged` has lost, though it has no later one about the same label. One folder never signs such a pair.
+    pub fn declarations_lost_in(&self, merged: &Self) -> impl Iterator<Item = &Subject> {
+        let stands = move |old: &Declared| {
             let follows =
                 |new: &Declared| new.replaces(old) && new.declaration.serial > old.declaration.serial;
             merged.declared.iter().any(|new| new.id == old.id || follows(new))
         };
-        self.declared.iter().find(|it| !stands(it)).map(|it| &it.declaration.subject)
+        self.declared.iter().filter(move |it| !stands(it)).map(|it| &it.declaration.subject)
     }
 
     /// The key that signs the track's next release.

@@ -127,7 +127,7 @@ fn ensure_one_folder_signed(file: &File, before: &Trust, after: &Trust) -> Resul
     }
     let founded = Ledgers::new(Trust::from_bytes(before.bytes().clone())?);
     let folder = open(rewound(file)?, Some(&founded))?.merge_into(Some(founded))?;
-    match [before, folder.trust()].into_iter().find_map(|it| it.declaration_lost_in(after)) {
+    match [before, folder.trust()].into_iter().find_map(|it| it.declarations_lost_in(after).next()) {
         Some(lost) => bail!(
             "it comes from an old copy of the fleet's folder, and this change would be lost: {lost}; make your change \
              again in the newest copy"

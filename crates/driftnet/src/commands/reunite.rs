@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use driftnet_node::{Ledger, Ledgers};
-use driftnet_release::{Crossing, Omission, Public, Rollback, Roster, Trust, role};
+use driftnet_release::{Crossing, Founding, Omission, Public, Rollback, Roster, Subject, Trust, role};
 use serde_json::json;
 
 use super::{Format, carry, fleet::Fleet, list};
@@ -28,7 +28,7 @@ pub struct Reunite {
     /// The other copy's `amendments`, or an export from a boat that follows them. Can be given more than once
     #[arg(long, value_name = "FILE", required = true)]
     other: Vec<PathBuf>,
-    /// Let those boats run the versions that the other copy's rotation left out. Ask their crews first
+    /// Let those boats run the versions that the other copy's rotation left out, and follow shore's labels and tracks
     #[arg(long)]
     revive: bool,
 }
@@ -90,6 +90,21 @@ impl Reunite {
             "the other copy's rotation left out version {}, and so erased any rollback of it that a crew had signed. Roll it \
              back at shore and export again, or give --revive if those boats may run it",
             carry::versions(&left_out)
+        );
+        let lost = other.declarations_lost_in(shores.trust()).filter_map(|subject| match subject {
+            Subject::Label { label, boats } => {
+                shores.trust().labels().all(|it| it != (label, boats)).then(|| format!("the label {label}"))
+            }
+            Subject::Track(Founding { track, .. }) | Subject::TrackKey { track, .. } => {
+                Some(format!("the track {track}"))
+            }
+        });
+        let lost = BTreeSet::from_iter(lost);
+        ensure!(
+            self.revive || lost.is_empty(),
+            "the other copy has changed {}, which decides what its boats run. Make the same change for shore and export again, \
+             or give --revive if shore's labels and tracks are to hold",
+            list(lost.iter().cloned())
         );
         Ok(())
     }

@@ -104,6 +104,14 @@ fn a_release_that_the_other_copy_left_out_returns_only_on_the_operators_word() {
 }
 
 #[test]
+fn nor_is_a_label_undone_in_silence() {
+    let harbour = split_by(&["enrol --announce --out . eider", "label coot --add shallow"]);
+    harbour.refused(REUNITE, &["the label shallow", "--revive"]);
+    harbour.ok("label coot --add shallow --fleet fleet");
+    harbour.ok(REUNITE);
+}
+
+#[test]
 fn a_boat_that_only_the_other_copy_has_enrolled_is_named() {
     let harbour = split_by(&["enrol --announce --out . eider"]);
     assert!(harbour.ok(REUNITE).contains("Only the other copy has enrolled eider"));

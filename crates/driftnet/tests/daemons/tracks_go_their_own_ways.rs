@@ -428,6 +428,28 @@ fn a_boat_that_is_enrolled_again_without_the_label_still_heeds_a_rollback() {
 }
 
 #[test]
+fn also_if_only_a_second_place_that_comes_late_remembers_the_track() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    harbour.stop("brant", Signal::TERM);
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.ok("enrol --fleet fleet --out new --announce coot");
+    for folder in ["identity", "data"] {
+        fs::remove_dir_all(harbour.path(&format!("brant/{folder}"))).unwrap();
+        harbour.copy(&format!("new/coot/{folder}"), "brant");
+    }
+    fs::rename(harbour.path("brant/second"), harbour.path("away")).unwrap();
+    std::os::unix::fs::symlink(harbour.path("medium"), harbour.path("brant/second")).unwrap();
+    harbour.at_shore("import fleet/amendments");
+    harbour.start("brant");
+    harbour.wait_running("brant", 1);
+    fs::rename(harbour.path("away"), harbour.path("medium")).unwrap();
+    harbour.on_sorter("rollback 2");
+    harbour.wait_until("the sorter is stopped", || harbour.read("brant/loads").contains("stop sorter"));
+}
+
+#[test]
 fn a_sisters_data_folder_does_not_bring_her_track() {
     let (mut harbour, _) = Harbour::with_sorter("");
     harbour.release_sorter(2, "fleet/release.key");

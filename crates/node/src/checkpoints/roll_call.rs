@@ -36,7 +36,7 @@ pub(crate) struct Voice<'a> {
 }
 
 pub(crate) struct RollCalls {
-    /// The call that was last heard comes last. Shore has only its own.
+    /// The call that was last heard comes first. Shore has only its own.
     calls: Recent<Call, MOST_CALLS>,
     /// At shore: when to repeat the call, and how often it has gone to the neighbours that shore has now.
     repeat: Option<(Time, u32)>,
@@ -119,7 +119,7 @@ impl RollCalls {
 
     /// What this station has of the latest call.
     pub fn latest(&self) -> Option<RollCall> {
-        self.calls.iter().last().map(Call::message)
+        self.calls.front().map(Call::message)
     }
 
     /// Has shore call a new neighbour at once.

@@ -18,6 +18,8 @@ pub(super) struct ServiceKeeper {
     may_be_copied: bool,
     /// If the second place has yet to answer: the serial number that its copy must beat.
     awaits_more_than: Option<u64>,
+    /// The boat began with no record of its own, so another's in a second place that answers late still gives it duties.
+    takes_duties: bool,
 }
 
 impl ServiceKeeper {
@@ -31,6 +33,7 @@ impl ServiceKeeper {
             saving: None,
             retry_at: now,
             may_be_copied: settled.was_found,
+            takes_duties: contents.second_is_unread && !settled.was_found,
             awaits_more_than: contents.second_is_unread.then_some(settled.record.serial),
         };
         if settled.in_data.as_ref() != Some(&settled.record) {
@@ -65,9 +68,15 @@ impl Node {
 
     /// Takes a copy from the second place. If that was too slow at the start, it may have the later record.
     pub(super) fn recall_service(&mut self, copy: &ServiceRecord) {
-        let Some(keeper) = self.service.as_mut().filter(|it| it.record.has_the_owner_of(copy)) else {
+        let Some(keeper) = &mut self.service else { return };
+        if !keeper.record.has_the_owner_of(copy) {
+            if keeper.takes_duties {
+                self.with_each_track(|track, shared| {
+                    copy.tracks.get(&track.name).into_iter().for_each(|it| track.inherit(shared, it))
+                });
+            }
             return;
-        };
+        }
         if copy.serial > keeper.record.serial || copy.serial == keeper.record.serial && *copy != keeper.record
         {
             keeper.record.serial = copy.serial;

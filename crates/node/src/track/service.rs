@@ -12,6 +12,14 @@ impl Track {
         Service { has_run: self.has_run, is_inherited: self.is_inherited, loaded: self.installed.loaded() }
     }
 
+    /// Answers for a model that the detector may have from another boat's `service`.
+    pub fn inherit(&mut self, shared: &mut Shared, service: &Service) {
+        if !self.has_run && (service.has_run || service.is_inherited) {
+            self.is_inherited = true;
+            self.suspect(shared.cx.now, shared.ledger);
+        }
+    }
+
     /// Takes what a later record says than the one that the boat started with.
     pub fn recall_service(&mut self, shared: &mut Shared, service: &Service) {
         if service.has_run {

@@ -105,6 +105,16 @@ fn after_a_rotation_it_answers_the_same_call_afresh() {
 }
 
 #[test]
+fn a_gateway_has_the_latest_call_for_its_peers() {
+    let mut boat = holding(5);
+    for challenge in 1..=6 {
+        let call = RollCall { challenge, wanted: 3, round: 1, hops: 0, echoes: Vec::new() };
+        answer(&mut boat, 0, Message::RollCall(call));
+        assert_eq!(boat.node.roll_call().map(|it| it.challenge), Some(challenge));
+    }
+}
+
+#[test]
 fn a_call_that_has_its_answers_goes_no_further() {
     let full = (2..5).map(|boat| echo(boat, CHALLENGE, 5)).collect();
     assert!(echoes_in(answer(&mut holding(5), 2, call(1, full))).is_empty());
