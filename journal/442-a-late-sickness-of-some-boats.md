@@ -25,6 +25,21 @@ boats in seven stay well and speak for the release, the bar has risen with time,
 down hardly more often than any boat, and those that are spared are steady, the cause is not weather. Asking only for one steady mate failed: the edge of a storm gives
 that, and it cost eight false recalls for four misses. The edge can also scatter a handful of falls, so the rule takes 16 boats. That floor was chosen on these stories.
 
+**That was wrong too.** [The independent check](checks.md#half-an-hour-against-each-change) played storms in the simulator, and the rule recalled good releases that 0.3.0 keeps. A mate is the next boat on the tour as it was at the rollout. Boats
+move, and where one radio covers the fleet the tour says little of who is near. The random stories could not show it, since their boats stay on their tour. So the scattered falls must now also have come at one age: the fallen boats of
+the earlier stages fell at least 90 s sooner, and their ages differ from the others' by under half of that lead.
+
+| Runs that end wrongly | 0.3.0 | Scattered alone | **Scattered, and at one age** |
+|---|--:|--:|--:|
+| 20 of 64 boats sail from port into a storm, after the holdback; during it | 0 of 4; 0 of 4 | 4; 2 | 0; 0 |
+| The same boats sail before the rollout | 1 of 4 | 2 | 1 |
+| A storm over the east side of the port | 0 of 4 | 3 | 0 |
+| A storm over a quarter of 80 boats at sea | 0 of 8 | 1 of 8 | 0 of 4 |
+| A third of 140 boats sicken after 870 s | | 0 of 10 | 0 of 10 |
+| A seventh of 900 sicken at dusk | 16 of 16 | 0 of 16 | Missed again, and only alerted |
+
+We gave up the sickness at dusk, because a false recall sends the whole fleet back in ordinary weather. Neighbours by their reported positions might win it back. [The fresh counts](440-stories-that-draw-more.md#fresh-seeds) are from before this change.
+
 **Cost.** No lot chose the sides. Over a twentieth of the fleet, and at least 16 boats, can now recall a release at any time if they are captured and scattered, where they had to lie at their
 switch before. So can another cause that strikes as many scattered boats and spares the holdback.
 

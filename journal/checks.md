@@ -927,3 +927,20 @@ of version 3, and loaded it at once. One had version 3 again 0.1 s later, and re
 had them wait with no model.
 
 We did not trace the boat of run 9810. It had been paused, and the relay was late.
+
+## Half an hour against each change
+
+Five checks, none by an author of the change, tried the checkpoints and holds, the service record and clones, the root's commands, the verdict with the dashboard, and the checks of input. They played about 90 small stories on
+real daemons of c6cffa86, and some 40 in the simulator. [The table of bugs](bugs/README.md) has each find, under "Found since 0.3.0" and beside its cause.
+
+**The evidence is thin.** Most stories ran once, and most of those about boats and the root had no control. The machine's load was 100 to 500, though the timers that were measured were at most 60 ms late.
+
+| What was tried | Wrong answers or losses | What held |
+|---|---|---|
+| Old images of shore, and holds | An unanswered image exported as current. A gateway forwarded a stale roll call. Two ways to lose a hold. | 22 kills among 545 revocations, etcd refilled or put back, rolling upgrades, wrong clocks |
+| Copied folders, and clones | A boat that is enrolled again falls out of a track's all-clear. A late second place gave no duties. Old copies move a held boat. | Holds on added tracks, the inherited `stop`, clones through the loss of shore's `data/` |
+| Split fleets | A crossing revived a rolled-back release, a withdrawn one and a label. An old folder kept its old roster. | Who may move a station, a crossing through 0.3.0, voided stages across two rotations |
+| The verdict, and the dashboard | [A local storm recalled a good release](442-a-late-sickness-of-some-boats.md). | Squalls after reverts, returning islands, slow sampling, every page that was tried |
+| `health`, `publish` and the radio | A part's score hid the model's. Tokens and named keys were signed. A mesh in another routing table was cut off. | Real OpenVINO and HDF5 files, 250 absent neighbours |
+
+Nearly all of these were in code that is new since 0.3.0, and had passed its own tests. The mends have tests of their own, but nobody has yet tried to break them.

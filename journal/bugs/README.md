@@ -1,9 +1,9 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 545, 404 are fixed, 74 are partly fixed, 29 are open, and 38 are limits that no station can avoid, or that break no promise.
+Of the 626, 477 are fixed, 68 are partly fixed, 42 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
-Most open bugs have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
+Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
 
 | Cause | Bug | State | Journal |
@@ -231,7 +231,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 7. Thin evidence | Short soaks take longer than the tests of 0.1.0 allowed | open | [362](../362-the-old-demands.md) |
 | 7. Thin evidence | A squall just after a revert recalls the good fallback | fixed | [441](../441-no-sample-is-chosen-by-its-value.md) |
 | 7. Thin evidence | A slow `check` recalls good releases | partly fixed | [441](../441-no-sample-is-chosen-by-its-value.md) |
-| 7. Thin evidence | A late sickness of scattered boats is never recalled | fixed | [442](../442-a-late-sickness-of-some-boats.md) |
+| 7. Thin evidence | A late sickness of scattered boats is never recalled. Left: it comes by the clock, or all switched in one stage | partly fixed | [442](../442-a-late-sickness-of-some-boats.md) |
 | 7. Thin evidence | A late sickness of one island is taken for a storm | limit | [442](../442-a-late-sickness-of-some-boats.md) |
 | 7. Thin evidence | One captured control recalls a good release | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
 | 7. Thin evidence | A widened stage is never judged beside its steady boats | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
@@ -607,3 +607,30 @@ The files here whose names begin with a letter are about bugs from before that r
 | 24. The radio's network | `doctor` takes minutes among hundreds of listed neighbours that are away | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
+| 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | After a second `reunite`, an import on board is refused, though the boat crosses by radio | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | `reunite` asks for ever to retire a track's key that only the other copy declared | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A boat whose branch founded another track of the same name refuses shore's exports after it has crossed | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A forked copy of `fleet/` overwrites the signer's memory, and a backup then follows the wrong branch | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | `hold 3s --wait` of 0.3.0 exits with 8 at a newer shore | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | An old `fleet/` catches up but keeps its old roster. Left: nothing shows that if the only amendments are rotations | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A hold seems confirmed by a lost order of the same number. Left: the checkpoint names a still higher one | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A local storm looks scattered, and recalls a good release | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A `health` that is always slow keeps every boat out of the comparisons | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A lone shore that no boat has answered exports as if it were current | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A gateway passes on its oldest roll call, so a lone shore behind it signs no checkpoint | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A token's rollback stays unsigned while only a boat on 0.3.0 is in range | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A crash just after the alert `cloned` loses it | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | Another boat's record in a second place that answers late gives no duties | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A crossing revives a rolled-back or withdrawn release, or a label that was taken away | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A backup from elsewhere that had routes for alerts cannot be restored | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | Short runs count as too little time, so a release that restarts its boats is recalled late | fixed | [444](../444-the-ages-of-crashes.md) |
+| 26. Found since 0.3.0 | A link to a model hub's cache folder ships its token, if that has no known form (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | `score: 0.93, error_rate: 0.07` gives no score, and some log lines with a score before the last are refused (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
