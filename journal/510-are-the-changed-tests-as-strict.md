@@ -90,3 +90,15 @@ settled at two restores each, which hid the fault.
 
 Each copy now enters at most two restores in that test, and none after the first ten minutes. Our first assertion, of at most
 one each, was a wrong guess: the end of a hold is an order too.
+
+## The last changes
+
+A second reader, who wrote none of them, read the tests that changed after c6cffa86, and accepted each reason.
+
+| Test | Finding |
+|---|---|
+| The demo's slow rollouts | Eased from one seed in 16 to 20 in 200, and stricter on the worst run. [Entry 402](402-three-tests-that-passed-by-luck.md) has the counts. |
+| A lease's renewal | The old assertion demanded the fault. The new one bounds both sides. |
+| The swarm's stories | Narrowly eased. On seed 800000021 shore is wiped, and two of its four boats are captured and never report. A shore that has lost its past now waits for most boats, where 0.3.0 went on after one. So in a story with such a fleet and such a fault, the operator gives `vouch` before the last release. |
+| A late sickness of scattered boats | The case by the clock is now expected to fail, and [442](442-a-late-sickness-of-some-boats.md) says why. 0.3.0 had no such test, and its own test is as it was, with one more row. |
+| The launcher's histories | As strict. They are now visited on every core, since the slot in reserve made them 1.75 million. |

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 626, 477 are fixed, 68 are partly fixed, 42 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 627, 477 are fixed, 68 are partly fixed, 43 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -634,3 +634,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A link to a model hub's cache folder ships its token, if that has no known form (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | `score: 0.93, error_rate: 0.07` gives no score, and some log lines with a score before the last are refused (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | open | [402](../402-three-tests-that-passed-by-luck.md) |

@@ -85,12 +85,6 @@ impl Reunite {
         let shared = other.before(fork).epoch();
         let live = shores.iter().flat_map(Ledger::live);
         let left_out = Vec::from_iter(live.filter(|it| it.epoch <= shared && !other.upholds_release(it)));
-        ensure!(
-            self.revive || left_out.is_empty(),
-            "the other copy's rotation left out version {}, and so erased any rollback of it that a crew had signed. Roll it \
-             back at shore and export again, or give --revive if those boats may run it",
-            carry::versions(&left_out)
-        );
         let lost = other.declarations_lost_in(shores.trust()).filter_map(|subject| match subject {
             Subject::Label { label, boats } => {
                 shores.trust().labels().all(|it| it != (label, boats)).then(|| format!("the label {label}"))
@@ -100,11 +94,19 @@ impl Reunite {
             }
         });
         let lost = BTreeSet::from_iter(lost);
+        let of_releases = (!left_out.is_empty()).then(|| {
+            format!(
+                "left out version {}, and so erased any rollback of it that a crew had signed",
+                carry::versions(&left_out)
+            )
+        });
+        let of_declarations = (!lost.is_empty()).then(|| format!("changed {}", list(lost.iter().cloned())));
+        let changes = Vec::from_iter(of_releases.into_iter().chain(of_declarations));
         ensure!(
-            self.revive || lost.is_empty(),
-            "the other copy has changed {}, which decides what its boats run. Make the same change for shore and export again, \
-             or give --revive if shore's labels and tracks are to hold",
-            list(lost.iter().cloned())
+            self.revive || changes.is_empty(),
+            "the other copy has {}. Roll back or repeat that at shore and export again, or give --revive if its boats may \
+             run what shore's do",
+            changes.join(". It has also ")
         );
         Ok(())
     }

@@ -90,7 +90,7 @@ fn a_boat_keeps_the_rollback_that_its_crew_signed_under_the_other_keys() {
 
 #[test]
 fn a_release_that_the_other_copy_left_out_returns_only_on_the_operators_word() {
-    let harbour = split_by(&["rotate release --records records"]);
+    let harbour = split_by(&["rotate release --records records", "label coot --add shallow"]);
     harbour.publish(3);
     harbour.at_shore("export earlier --records-only");
     harbour.ok("rotate release --fleet fleet --records earlier");
@@ -99,7 +99,7 @@ fn a_release_that_the_other_copy_left_out_returns_only_on_the_operators_word() {
     harbour.at_shore("import fleet/amendments");
     harbour.at_shore("export later --records-only");
     let reunite = format!("{REUNITE} --records later");
-    harbour.refused(&reunite, &["left out version 3,", "--revive"]);
+    harbour.refused(&reunite, &["left out version 3,", "the label shallow", "--revive"]);
     harbour.ok(&format!("{reunite} --revive"));
 }
 
