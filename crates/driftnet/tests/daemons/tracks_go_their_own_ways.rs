@@ -436,7 +436,7 @@ fn also_if_only_a_second_place_that_comes_late_remembers_the_track() {
     harbour.ok("revoke brant --fleet fleet");
     harbour.ok("enrol --fleet fleet --out new --announce coot");
     for folder in ["identity", "data"] {
-        fs::remove_dir_all(harbour.path(&format!("brant/{folder}"))).unwrap();
+        fs::remove_dir_all(harbour.path(format!("brant/{folder}"))).unwrap();
         harbour.copy(&format!("new/coot/{folder}"), "brant");
     }
     fs::rename(harbour.path("brant/second"), harbour.path("away")).unwrap();
