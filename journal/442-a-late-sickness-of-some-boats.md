@@ -38,7 +38,7 @@ the earlier stages fell at least 90 s sooner, and their ages differ from the oth
 | A third of 140 boats sicken after 870 s | | 0 of 10 | 0 of 10 |
 | A seventh of 900 sicken at dusk | 16 of 16 | 0 of 16 | Missed again, and only alerted |
 
-We gave up the sickness at dusk, because a false recall sends the whole fleet back in ordinary weather. Neighbours by their reported positions might win it back. [The fresh counts](440-stories-that-draw-more.md#fresh-seeds) are from before this change.
+We gave up the sickness at dusk, because a false recall sends the whole fleet back in ordinary weather. Neighbours by their reported positions might win it back. On [the fresh seed](440-stories-that-draw-more.md#fresh-seeds), this and two small mends moved the wrong verdicts among 100 boats from 43 back to 0.3.0's 47, and no other count by more than one.
 
 **Cost.** No lot chose the sides. Over a twentieth of the fleet, and at least 16 boats, can now recall a release at any time if they are captured and scattered, where they had to lie at their
 switch before. So can another cause that strikes as many scattered boats and spares the holdback.

@@ -4,6 +4,27 @@ Times are seconds until the last boat holds the release, in the simulator unless
 The main job's figures are from 59175bbd, and entries [235](235-the-channels-final-figures.md) and [238](238-links-and-large-fleets-at-full-size.md) have their runs and rooflines.
 "Before" is 0.1.0's figure, unless the linked entry played f5e42a60 on the same seeds.
 
+## Since 0.3.0
+
+No work on speed has begun, because the wrong answers come first. The sections after this one are from 0.2.0.
+
+| What | 0.3.0 | Now | Target | State |
+|---|--:|--:|--:|---|
+| The main job on a silent channel, mean of 30 fresh fleets | | 841 | No slower | Seven of the 30 take over 900 s |
+| [Beside other traffic](501-other-traffic-in-the-lab.md), `even` at 5%: seconds; points of loss added | 1,603; 24 | Unchanged | 1,600; 3 | Missed. Only the instrument is built, and each figure is one run |
+| `even` at 10% | Over 7,200; 42 | Unchanged | 2,400; 5 | Missed. 888 boats held the release by then |
+| `relayed` at 10% | 1,663; 95 | Unchanged | 2,000; 5 | Missed |
+| The same with a gate | | | 1,100 to 1,400 | Not begun |
+| Two radios | | | Half the time | Not begun. [A station's radio is now a part of its own](490-the-radio-apart-from-the-station.md), and the lab still refuses a second |
+| An old image of shore, a wrong clock or a copied folder gives no wrong answer | | | None | Partly met. [The independent check](checks.md#half-an-hour-against-each-change) found more, and three of its wrong answers are open |
+| The same for `health`, `publish` and the dashboard | | | None | The reported ones are mended, and [a few of each kind are left](bugs/README.md) |
+| [Wrong verdicts](440-stories-that-draw-more.md) in 2,000 releases to 900 boats with a past, from 702 | 34 | 20 | 5 | Missed |
+| Of those releases, the ones that need a person | 43 | 26 | 20 | Missed. Seven of the nine wait at 100% |
+| No size of fleet is judged worse | | | | Met for wrong verdicts. Three boats need a person 140 times, for 111 |
+| Fleets on 0.3.0 and 0.2.0 take this program at sea | | | | Met on three real daemons, in CI |
+| The main job on 1,000 real daemons | | | Runs | Not run since 0.3.0 |
+| `.ci/run` on 32 cores, in minutes | | About 22 | 15 | Missed. The tests on real daemons mostly wait for timers |
+
 ## The main job on a channel
 
 | Course | Before | Now | Target | State |
