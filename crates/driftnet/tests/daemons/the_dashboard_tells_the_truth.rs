@@ -275,7 +275,8 @@ fn an_entry_names_a_version_only_if_it_is_about_one() {
     let (shown, printed) = (page.text("#audit li div"), harbour.at_shore("status --audit"));
     assert!(shown.contains("v2 Published") && shown.contains(",View token ana made"), "{shown}");
     assert!(printed.contains(" 2  published") && printed.contains(" -  view token ana made"), "{printed}");
-    assert!(!shown.split("sorter").next().unwrap().contains("v2"), "{shown}");
+    // The entry on the delivery of version 2 may come before the track's, or after it.
+    assert!(shown.split(',').filter(|it| it.contains("sorter")).all(|it| !it.contains("v2")), "{shown}");
 }
 
 #[test]
