@@ -111,6 +111,11 @@ fn no_older_base_is_advised_once_the_fitted_weights_are_published() {
     harbour.at_shore("fit model3 --budget 80kB --out fitted");
     harbour.at_shore("fit model4 --budget 80kB --out another");
     harbour.at_shore("publish fitted --key fleet/release.key");
+    // Until then, a dry run says that it is waiting for its base.
+    harbour.wait_until("shore has built version 3", || {
+        let newest = &harbour.status("shore")["releases"][0];
+        newest["version"] == 3 && newest["built"] == true
+    });
     fs::write(harbour.path("fitted/name"), "new labels").unwrap();
     assert_eq!(harbour.warnings("publish fitted --dry-run --config shore/driftnet.toml"), "");
     let said = harbour.warnings("publish another --dry-run --config shore/driftnet.toml");
