@@ -10,7 +10,7 @@ No work on speed has begun, because the wrong answers come first. The sections a
 
 | What | 0.3.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| The main job on a silent channel, mean of 30 fresh fleets | | 841 | No slower | Seven of the 30 take over 900 s |
+| The main job on a silent channel, mean of 30 fresh fleets | 844 | 841 | No slower | Met. Seven take over 900 s, for six, and the worst takes 1,106, for 1,095 |
 | [Beside other traffic](501-other-traffic-in-the-lab.md), `even` at 5%: seconds; points of loss added | 1,603; 24 | Unchanged | 1,600; 3 | Missed. Only the instrument is built, and each figure is one run |
 | `even` at 10% | Over 7,200; 42 | Unchanged | 2,400; 5 | Missed. 888 boats held the release by then |
 | `relayed` at 10% | 1,663; 95 | Unchanged | 2,000; 5 | Missed |
