@@ -83,7 +83,8 @@ impl Clutter {
         }
     }
 
-    /// Judges a link by each place that it leads through, both as it is written and as it really is.
+    /// Judges a link by each place that it leads through, both as it is written and as it really is, and
+    /// judges what a linked folder holds by where that really lies.
     /// `folder` is the model's, with no link in it. Whatever that itself lies in is no clutter.
     pub fn behind_link(folder: &Path, link: &Path) -> Option<Self> {
         let real = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
@@ -93,7 +94,12 @@ impl Clutter {
         };
         let written = iter::successors(Some(link.to_owned()), next).skip(1).take(MOST_LINKS);
         let places = written.flat_map(|path| [real(&path), path.canonicalize().ok(), Some(path)]);
-        places.flatten().find(|place| leads_into_clutter(folder, place)).map(Self::Link)
+        // A folder that is clutter itself is entered only if the publisher has included it.
+        let is_in_a_plain_folder =
+            |place: &Path| place.parent().is_some_and(|it| !leads_into_clutter(folder, it));
+        let below_a_link =
+            real(link).filter(|place| !place.starts_with(folder) && is_in_a_plain_folder(place));
+        places.chain([below_a_link]).flatten().find(|place| leads_into_clutter(folder, place)).map(Self::Link)
     }
 
     /// Whether only the publisher can tell if it is part of the model.
@@ -169,5 +175,10 @@ mod tests {
         let indirect = ["hop", "cloud", "cloud/credentials", "keys/.aws/", ".kube/plain", "a.env", ".cache"];
         assert_eq!(private.into_iter().chain(indirect).find(|it| !is_clutter(it)), None);
         assert_eq!(weights.into_iter().find(is_clutter), None);
+
+        symlink(home.join(".cache/huggingface"), &link).unwrap();
+        assert!(Clutter::behind_link(&model, &link.join("token")).is_some());
+        assert_eq!(Clutter::behind_link(&model, &link.join("hub/models--a--b/blobs/1f")), None);
+        assert_eq!(Clutter::behind_link(&home.join("vault"), &home.join("cloud/credentials")), None);
     }
 }
