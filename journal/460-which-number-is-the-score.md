@@ -21,7 +21,13 @@ Lines that differ only in their numbers count as a log, in which the last readin
 **A part's score.** `score=0.20` and then `class=buoy score=0.97` gave 0.97, as did nested YAML that ended in `status: ok`. The
 test for a part ran for one ending only, and saw only whether the other score began its line. Each score now has a setting: the
 line that it is indented under, the words before it, and pairs such as `class=buoy`. A later score replaces an earlier one only
-if their settings agree apart from numbers, or it has none. A closing JSON object still wins whatever it says of itself.
+if their settings agree apart from numbers, or it has none. A title that is not indented, such as `Buoys:` or `[buoys]`, is a setting too.
+A closing JSON object is refused if it has a word for a value, and an earlier line's object with another score had none.
+Two objects that both have words stay a log, since `"state": "cold"` and then `"state": "warm"` is a use that the manual allows.
+For the same reason `front score=0.2` and then `rear score=0.97` gives 0.97: it has the form of `warm-up score=` and `final score=`.
+
+**Measurements of errors.** A field with `error` in its name put the score in doubt unless it was 0, so `error_rate: 0.07` cost a
+boat its score. Trouble is told in words, counts and codes, so a number that is not whole now counts as a measurement.
 
 **JSON.** The supervisor kept the last 4,096 bytes, so a long object lost its start. It now keeps 256 KiB. Python's bare `NaN` in
 another member no longer spoils the object, and any other defect is named as the JSON's.

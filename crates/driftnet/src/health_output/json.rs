@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::LazyLock};
 use regex::{Captures, Regex};
 use serde_json::{Map, Value};
 
+use super::{SCORE, number};
 use crate::supervisor::MOST_PRINTED;
 
 /// Python writes these words bare, though JSON has none of them.
@@ -18,6 +19,20 @@ pub fn members(text: &str) -> Option<BTreeMap<String, String>> {
     let object: Map<String, Value> = starts.find_map(|json| serde_json::from_str(json).ok())?;
     let as_printed = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     Some(object.into_iter().map(|(name, value)| (name, as_printed(value))).collect())
+}
+
+/// The score of an earlier line's object, if that spoke of the whole model and the `last` names a part, as `"class": "buoy"` does.
+pub fn score_of_the_whole(text: &str, last: &BTreeMap<String, String>) -> Option<String> {
+    let is_a_name = |value: &String| {
+        value.chars().all(|it| it.is_alphabetic() || " _-".contains(it))
+            && serde_json::from_str::<Value>(value).is_err()
+    };
+    let score = number(last.get(SCORE).filter(|_| last.values().any(is_a_name))?);
+    let earlier =
+        text.lines().rev().skip(1).filter_map(|line| members(line.starts_with('{').then_some(line)?));
+    (earlier.filter(|object| !object.values().any(is_a_name)))
+        .find_map(|mut object| object.remove(SCORE))
+        .filter(|other| number(other) != score)
 }
 
 /// For output that has no [`members`]: what is wrong with it, if it looks like an object.

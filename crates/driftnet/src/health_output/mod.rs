@@ -48,7 +48,11 @@ impl HealthOutput {
         let text = plain.trim_start_matches('\u{feff}').trim_end();
         let last_line = text.trim_start().rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
         if let Some(values) = json::members(text) {
-            return Self { values, last_line, ..Self::default() };
+            let mut output = Self { values, last_line, ..Self::default() };
+            if let Some(whole) = json::score_of_the_whole(text, &output.values) {
+                output.refuse(&Unclear(&whole, &output.values[SCORE].clone()));
+            }
+            return output;
         }
         let text = text.replace(" %", "%").replace("\u{a0}%", "%");
         let (mut output, ending) = trailing_words(&text);
@@ -66,12 +70,14 @@ impl HealthOutput {
         match score::choose(text, ending) {
             Ok(None) => return,
             Ok(Some(score)) => _ = self.values.insert(SCORE.to_owned(), score.to_owned()),
-            Err(Unclear(one, other)) => {
-                self.values.remove(SCORE);
-                self.doubt = Some(format!("the score could be \"{one:.16}\" or \"{other:.16}\""));
-            }
+            Err(unclear) => self.refuse(&unclear),
         }
         self.score_is_a_copy = false;
+    }
+
+    fn refuse(&mut self, Unclear(one, other): &Unclear) {
+        self.values.remove(SCORE);
+        self.doubt = Some(format!("the score could be \"{one:.16}\" or \"{other:.16}\""));
     }
 
     /// What the node is told: the metrics, and a mark if the score only repeats the other.

@@ -20,6 +20,9 @@ const NO_NUMBER: [&str; 6] = ["-nan", "inf", "n/a", "nan", "none", "null"];
 
 static WORD: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"[\w.%+/@-]+(?:,[0-9][\w.%]*)*").expect("the pattern is valid"));
+static TITLE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:[^:=]+:|\[[^\]]+\]|(?:#+|==+|--+) *\w.*)\s*$").expect("the pattern is valid")
+});
 static FIELD_END: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"[\r\n;|]|,\s").expect("the pattern is valid"));
 
@@ -44,7 +47,7 @@ struct Value<'a> {
     /// Whether a colon or an equals sign ties it to its label.
     is_tied: bool,
     line: usize,
-    /// The line that its own is indented under, if any.
+    /// The line that its own is indented under, or else the title above it, if any.
     heading: &'a str,
     /// The text before its label on its line, and all the text after it.
     before: &'a str,
@@ -97,12 +100,20 @@ pub fn choose(text: &str, ending: Ending) -> Result<Option<&str>, Unclear<'_>> {
 fn values(text: &str) -> Vec<Value<'_>> {
     let (mut values, mut start) = (Vec::new(), 0);
     let (mut headings, indent) = (Vec::new(), |line: &str| line.len() - line.trim_start().len());
+    // A title heads what follows it, unless that is indented, when it heads only the indented lines.
+    let mut title = "";
     for (line, content) in text.split(['\n', '\r']).enumerate() {
         if !content.trim().is_empty() {
+            if headings.last().is_some_and(|&(depth, above)| above == title && depth < indent(content)) {
+                title = "";
+            }
+            if indent(content) == 0 && TITLE.is_match(content) {
+                title = content;
+            }
             headings.truncate(headings.partition_point(|&(depth, _)| depth < indent(content)));
             headings.push((indent(content), content));
         }
-        let heading = headings.iter().nth_back(1).map_or("", |&(_, heading)| heading);
+        let heading = headings.iter().nth_back(1).map_or(title, |&(_, heading)| heading);
         let mut label = 0..0;
         let end = content.trim_end().ends_with([':', '=']).then_some(content.len()..content.len());
         for word in WORD.find_iter(content).map(|word| word.range()).chain(end) {
@@ -130,8 +141,11 @@ fn are_fields(text: &str) -> bool {
     FIELD_END.split(text).enumerate().all(|(place, field)| {
         let field = field.trim_matches(|it: char| it.is_whitespace() || ",\"'()[]{}".contains(it));
         let spaced = || field.split_once(' ').filter(|(_, value)| place > 0 && number(value).is_some());
+        // Trouble is told in words, counts and codes. A fraction, as of `error_rate`, is a measurement.
+        let tells_no_trouble = |value: f64| value == 0.0 || value.fract() != 0.0;
         let is_sound = |(label, value): (&str, &str)| {
-            label.starts_with(char::is_alphabetic) && (!is_trouble(field) || number(value) == Some(0.0))
+            label.starts_with(char::is_alphabetic)
+                && (!is_trouble(field) || number(value).is_some_and(tells_no_trouble))
         };
         field.is_empty() || field.split_once([':', '=']).or_else(spaced).is_some_and(is_sound)
     })

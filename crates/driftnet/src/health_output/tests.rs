@@ -139,6 +139,8 @@ fn a_value_named_score_wins_over_later_numbers() {
         "score: 0.2\ngpu 97%",
         "score: 0.2\ngpu=0.97",
         "gpu: 97% score: 0.2",
+        "score: 0.2, error_rate: 0.07",
+        "score: 0.2\nfailure rate: 7%\nmean error: 2.5",
     ] {
         assert_eq!(score(printed), Some(0.2), "{printed:?}");
     }
@@ -172,6 +174,10 @@ fn output_that_could_mean_two_scores_is_refused() {
         "mean score: 0.20\nclasses:\n  buoy:\n    score: 0.97",
         "model:\n  score: 0.20\n\nbuoy:\n  score: 0.97",
         "{\n  \"score\": 0.2,\n  \"buoy\": {\n    \"score\": 0.97\n  }\n}\nelapsed: 0.4",
+        "Overall:\nscore: 0.20\nBuoys:\nscore: 0.97",
+        "score=0.20\n\n[buoys]\nfps=3\nscore=0.97",
+        "# Model\nscore: 0.20\n# Buoys\nscore: 0.97",
+        "{\"score\": 0.2}\n{\"class\": \"buoy\", \"score\": 0.97}",
         "score=0.20\nclass=buoy score=0.97",
         "score=0.20\nscore=0.97 class=buoy",
         "overall score=0.20\nclass=buoy score=0.97",
@@ -198,6 +204,7 @@ fn no_other_number_stands_in_for_a_score_that_is_unreadable_or_in_doubt() {
         "score: 20, gpu: 97%",
         "score: 0.95\nRuntimeError: out of memory",
         "score: 0.95, error: no camera",
+        "score: 0.95\nexit code: 1",
         "score 1 of 5",
         "failed to get score 1, retries: 3",
     ] {
@@ -224,6 +231,9 @@ fn a_log_may_speak_of_other_scores() {
         "warm-up score: 0.5\nscore: 0.93",
         "INFO warm-up score=0.5\nINFO final score=0.93",
         "score: 0.5\n{\"score\": 0.93}",
+        "results:\nscore=0.5\nscore=0.93",
+        "{\"score\": 0.5}\n{\"model\": \"v2\", \"score\": 0.93}",
+        "{\"state\": \"cold\", \"score\": 0.5}\n{\"state\": \"warm\", \"score\": 0.93}",
         "12:00:00.250 loaded 1 model\nfps: 30\nerrors: 0\nrecall: 0.5\nrecall: 0.93",
     ] {
         assert_eq!(score(printed), Some(0.93), "{printed:?}");
