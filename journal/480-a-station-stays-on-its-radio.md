@@ -41,6 +41,10 @@ is now connected, which sends nothing, to learn the source that the kernel would
 source for a reserved address, which only a default route reaches. This cannot replace the table, because a station with one
 network has the same source for both.
 
+A tunnel's route to `10.0.0.0/8` took the frames of a radio on `10.1.2.0/24` that had gone down. Refusing every route with a
+gateway would cut off Babel and OLSR. So the routes that have gone are remembered, and one of them beats a wider route through a gateway.
+A radio that has been down since the start leaves nothing to remember.
+
 **Cost.** A station whose neighbours are reached only by the default route, or by another table from the same source address,
 must now name its interface. A boat that does not will fail the new program's trial, and return.
 

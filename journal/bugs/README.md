@@ -157,7 +157,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | A stage of five passes with one dead canary | partly fixed | [6.132](6.132-a-stage-of-five-passes-with-a-dead-canary.md) |
 | 5. Healthy by default | A later number is taken for the score that `health` names | fixed | [460](../460-which-number-is-the-score.md) |
 | 5. Healthy by default | A class's score hides the model's, in pairs or in nested YAML | fixed | [460](../460-which-number-is-the-score.md) |
-| 5. Healthy by default | A part's score still counts if it is the closing JSON object, or if only an unindented heading or a word before `score=` sets it apart | open | [460](../460-which-number-is-the-score.md) |
+| 5. Healthy by default | A part's score counts if it is the closing JSON object, or stands under a title. Left: parts that are printed exactly as a log would be, as `front score=` and then `rear score=` | partly fixed | [460](../460-which-number-is-the-score.md) |
 | 5. Healthy by default | A long JSON report has no score | fixed | [460](../460-which-number-is-the-score.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
@@ -631,7 +631,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A crossing revives a rolled-back or withdrawn release, or a label that was taken away | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A backup from elsewhere that had routes for alerts cannot be restored | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | Short runs count as too little time, so a release that restarts its boats is recalled late | fixed | [444](../444-the-ages-of-crashes.md) |
-| 26. Found since 0.3.0 | A link to a model hub's cache folder ships its token, if that has no known form (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | `score: 0.93, error_rate: 0.07` gives no score, and some log lines with a score before the last are refused (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A link to a model hub's cache folder ships its token, if that has no known form | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | `score: 0.93, error_rate: 0.07` gives no score | fixed | [460](../460-which-number-is-the-score.md) |
+| 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link. Left: a radio that has been down since the daemon started | partly fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | open | [402](../402-three-tests-that-passed-by-luck.md) |

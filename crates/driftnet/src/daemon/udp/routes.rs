@@ -4,10 +4,14 @@
 //! whenever the radio is down. So a frame then goes only where a narrower route leads, and is pinned to that route's
 //! interface: if the interface has gone down since the routes were read, the frame is lost and an error is counted.
 //!
+//! A wider route through a gateway, such as a tunnel's, is no better than the default once the radio's own has gone. So
+//! the routes that have gone are remembered.
+//!
 //! Only the main table can be read without netlink. For an address that it lacks, the kernel is asked before each frame.
 
 use std::{
     cmp::Reverse,
+    collections::BTreeMap,
     io::{self, IoSlice},
     net::{Ipv4Addr, SocketAddrV4, UdpSocket},
     os::fd::AsRawFd,
@@ -31,21 +35,44 @@ pub struct Routes {
     is_bound: bool,
     /// The address that the socket listens on, which its frames must come from.
     source: Ipv4Addr,
-    /// In the order in which Linux tries them.
-    narrow: Vec<Route>,
+    narrow: Table,
     read_at: Option<Instant>,
 }
 
+#[derive(Default)]
+struct Table {
+    /// In the order in which Linux tries them.
+    present: Vec<Route>,
+    /// The interface that last led to each network, by its mask and then its address.
+    seen: BTreeMap<(Ipv4Addr, Ipv4Addr), u32>,
+}
+
+#[derive(Clone, Copy)]
 struct Route {
     network: Ipv4Addr,
     mask: Ipv4Addr,
     interface: u32,
+    has_a_gateway: bool,
+}
+
+impl Table {
+    fn replace(&mut self, routes: Vec<Route>) {
+        self.seen.extend(routes.iter().rev().map(|route| ((route.mask, route.network), route.interface)));
+        self.present = routes;
+    }
+
+    fn interface_to(&self, to: Ipv4Addr) -> Option<u32> {
+        let route = self.present.iter().find(|route| to & route.mask == route.network)?;
+        let masks = (0..32).map(|hosts| Ipv4Addr::from_bits(u32::MAX << hosts));
+        let mut narrower = masks.take_while(|&mask| route.has_a_gateway && mask > route.mask);
+        Some(narrower.find_map(|mask| self.seen.get(&(mask, to & mask)).copied()).unwrap_or(route.interface))
+    }
 }
 
 impl Routes {
     pub fn new(radio: &config::Radio) -> Self {
         let (is_bound, source) = (radio.interface.is_some(), *radio.bind.ip());
-        Self { is_bound, source, narrow: Vec::new(), read_at: None }
+        Self { is_bound, source, narrow: Table::default(), read_at: None }
     }
 
     pub fn send(&mut self, socket: &UdpSocket, datagram: &[u8], to: SocketAddrV4) -> io::Result<()> {
@@ -64,11 +91,11 @@ impl Routes {
 
     fn interface_to(&mut self, to: Ipv4Addr) -> io::Result<u32> {
         if self.read_at.is_none_or(|at| at.elapsed() >= timers::ROUTES_LIFETIME) {
-            (self.narrow, self.read_at) = (narrow_routes()?, Some(Instant::now()));
+            self.narrow.replace(narrow_routes()?);
+            self.read_at = Some(Instant::now());
         }
-        let route = self.narrow.iter().find(|route| to & route.mask == route.network);
         let in_another_table = || has_a_way_of_its_own(to).then_some(ANY_INTERFACE);
-        route.map(|route| route.interface).or_else(in_another_table).ok_or_else(|| {
+        self.narrow.interface_to(to).or_else(in_another_table).ok_or_else(|| {
             let why = format!("nothing leads to {to}, and a default route is used only with `interface`");
             io::Error::new(io::ErrorKind::NetworkUnreachable, why)
         })
@@ -91,7 +118,31 @@ fn narrow_routes() -> io::Result<Vec<Route>> {
     table.sort_by_key(|entry| (Reverse(entry.mask), entry.metrics));
     let routes = table.into_iter().filter_map(|entry| {
         let interface = if_nametoindex(entry.iface.as_str()).ok()?;
-        Some(Route { network: entry.destination, mask: entry.mask, interface })
+        let has_a_gateway = !entry.gateway.is_unspecified();
+        Some(Route { network: entry.destination, mask: entry.mask, interface, has_a_gateway })
     });
     Ok(routes.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_of_another_link_does_not_stand_in_for_the_radio() {
+        let route = |network: [u8; 4], bits: u32, interface, has_a_gateway| {
+            let mask = Ipv4Addr::from_bits(u32::MAX << (32 - bits));
+            Route { network: network.into(), mask, interface, has_a_gateway }
+        };
+        let (radio, tunnel) = (route([10, 1, 2, 0], 24, 2, false), route([10, 0, 0, 0], 8, 3, true));
+        let (neighbour, mut table) = (Ipv4Addr::new(10, 1, 2, 9), Table::default());
+        let mut way_with = |routes: &[Route]| {
+            table.replace(routes.to_vec());
+            table.interface_to(neighbour)
+        };
+        assert_eq!(way_with(&[radio, tunnel]), Some(2));
+        assert_eq!(way_with(&[tunnel]), Some(2), "the radio is down");
+        assert_eq!(way_with(&[Route { interface: 4, ..radio }, tunnel]), Some(4), "it was plugged in again");
+        assert_eq!(way_with(&[route([10, 1, 0, 0], 16, 5, false), tunnel]), Some(5), "its network grew");
+    }
 }
