@@ -39,6 +39,10 @@ be shut out for good. It may now stay out for up to three renewals.
 [the cached latency](126-a-backlog-as-one-queue.md) when its pings are slower, and cannot tell busy air from a false cache.
 What that costs was not measured.
 
+**Mended since.** A probe takes the cached latency only if it heard symbols while it ran, so the lie ends with the first
+schedule that begins on quiet air. A probe that waits only for senders too far off to decode now believes its own pings.
+An older renewal of the dead schedule also gave a whole lease, and now gives less time than the newer one did.
+
 ## The demo's slow rollouts
 
 The test allowed one of 16 seeds over 85 s. Such a run is one in which noise makes shore draw more boats.

@@ -537,7 +537,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | Talk alone holds up a pull under a cap | fixed | [20.56](20.56-talk-alone-holds-up-a-pull.md) |
 | 20. Stalls and the cap | On capped links, a rollback waits its turn at a crowd's only relay | partly fixed | [402](../402-three-tests-that-passed-by-luck.md) |
 | 20. Stalls and the cap | A late renewal brings back a dead liar's schedule | fixed | [402](../402-three-tests-that-passed-by-luck.md) |
-| 20. Stalls and the cap | A liar's latency passes into later schedules | open | [402](../402-three-tests-that-passed-by-luck.md) |
+| 20. Stalls and the cap | A liar's latency passes into later schedules | fixed | [402](../402-three-tests-that-passed-by-luck.md) |
 | 21. Rotations | An upload that crosses a rotation is called published, and does not exist | fixed | [21.10](21.10-an-upload-crosses-a-rotation.md) |
 | 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | fixed | [21.11](21.11-a-joined-bundle-is-dropped.md) |
 | 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | fixed | [21.1](21.1-a-rotation-frees-numbers-and-forgets-rollbacks.md) |
@@ -634,4 +634,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A link to a model hub's cache folder ships its token, if that has no known form | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | `score: 0.93, error_rate: 0.07` gives no score | fixed | [460](../460-which-number-is-the-score.md) |
 | 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link. Left: a radio that has been down since the daemon started | partly fixed | [480](../480-a-station-stays-on-its-radio.md) |
-| 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | open | [402](../402-three-tests-that-passed-by-luck.md) |
+| 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | fixed | [402](../402-three-tests-that-passed-by-luck.md) |

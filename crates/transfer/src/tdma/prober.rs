@@ -158,6 +158,11 @@ impl Prober {
         }
     }
 
+    /// Call for each symbol that is heard.
+    pub fn hear_symbol(&mut self) {
+        self.probe.iter_mut().for_each(|probe| probe.has_heard_symbols = true);
+    }
+
     fn may_answer(&mut self, cx: &Context) -> bool {
         self.air_for_answers.take(cx.now, cx.radio.slowed(timers::PROBE_ANSWER_INTERVAL))
     }

@@ -287,6 +287,31 @@ fn no_batch_of_a_probe_goes_among_its_pings() {
 }
 
 #[test]
+fn a_probe_takes_an_earlier_schedules_latency_only_if_symbols_may_have_held_up_its_pings() {
+    let latency = |is_busy: bool| {
+        let mut world = World::new(1);
+        world.hold_a_delta();
+        let told = Schedule { latency: 5000, params: Params { delay: 6000, ..SCHEDULE.params }, ..SCHEDULE };
+        let (mut prober, to) = (Prober::new(Config::default()), world.id);
+        prober.cached.note(world.now, told);
+        prober.start(&world.cx(), NEIGHBOUR, SCHEDULE.stream.chunk(0));
+        loop {
+            if let Some(timing) = prober.poll(&mut world.cx(), None, false) {
+                return timing.schedule.latency;
+            }
+            world.now += millis(42);
+            is_busy.then(|| prober.hear_symbol());
+            for payload in std::mem::take(&mut world.air.0) {
+                let Some(&Message::Ping { sent, .. }) = payload.decode() else { continue };
+                let pong = Message::Pong { to, sent, heard: sent + 21_000 };
+                prober.hear(&mut world.cx(), &Topology::default(), &Arrivals::default(), NEIGHBOUR, &pong);
+            }
+        }
+    };
+    assert_eq!([latency(true), latency(false)], [5000, 21_000]);
+}
+
+#[test]
 fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
     let probes_needed = |share, frame_time| {
         let mut boat = Boat::holder(Radio { share, ..RADIO });

@@ -99,16 +99,22 @@ impl Timing {
         Self::new(now, config, schedule, limits, earliest_arrival(beacon, &schedule))
     }
 
-    /// A renewal gives only as much more time as it is later than the one that an `earlier` timing had. Otherwise boats
-    /// that leave a dead schedule at different moments would bring each other back. One that is a whole lease later counts
-    /// in full, however long it took to come. Returns `None` if the lease has run out.
+    /// A renewal gives only as much more time as it is later than the one that an `earlier` timing had, and an older one
+    /// gives less. Otherwise boats that leave a dead schedule at different moments would bring each other back. One that
+    /// is a whole lease later counts in full, however long it took to come. Returns `None` if the lease has run out.
     pub fn after(mut self, now: Time, earlier: Option<&Self>) -> Option<Self> {
         let name = |it: &Schedule| (it.stream, it.coordinator, it.latency);
+        // A coordinator that begins again does so under the same name, but with its clock put back.
+        let has_begun_again = |earlier: &Self| {
+            self.schedule.expires < earlier.schedule.expires
+                && self.clock.read(now) + u64::from(timers::MAX_DELAY_US) < earlier.clock.read(now)
+        };
         if let Some(earlier) = earlier.filter(|it| name(&it.schedule) == name(&self.schedule))
-            && let Some(later_by) = self.schedule.expires.checked_sub(earlier.schedule.expires)
-            && later_by < self.limits.lease.as_micros() as u64
+            && !has_begun_again(earlier)
+            && self.schedule.expires < earlier.schedule.expires + self.limits.lease.as_micros() as u64
         {
-            self.lease_ends = self.lease_ends.min(earlier.lease_ends + later_by);
+            let ends = (earlier.lease_ends + self.schedule.expires).saturating_sub(earlier.schedule.expires);
+            self.lease_ends = self.lease_ends.min(ends);
         }
         (self.clock.read(now) < self.lease_ends).then_some(self)
     }
@@ -357,6 +363,12 @@ mod tests {
         let rejoins = |second, renewal| join(second, Some(&first), renewal).is_some();
         assert!(rejoins(281, later_by(27)) && rejoins(306, later_by(27)) && !rejoins(308, later_by(27)));
         assert!(rejoins(900, later_by(80)));
+        let older = Schedule { expires: SCHEDULE.expires - 27_000_000, ..SCHEDULE };
+        assert!(rejoins(250, older) && !rejoins(281, older));
+        // The same coordinator has begun again, on a new clock.
+        let now = Time(0) + seconds(281);
+        let anew = Timing::join(now, config, older, limits(RADIO), &Beacon::default()).unwrap();
+        assert!(anew.after(now, Some(&first)).is_some());
     }
 
     #[test]
