@@ -635,3 +635,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | `score: 0.93, error_rate: 0.07` gives no score | fixed | [460](../460-which-number-is-the-score.md) |
 | 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link. Left: a radio that has been down since the daemon started | partly fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | fixed | [402](../402-three-tests-that-passed-by-luck.md) |
+| 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |

@@ -58,14 +58,17 @@ impl Brand {
     /// device before the next one starts, so this waits for them to go, as long as for this run's own.
     /// Returns false if one belongs to another user, and lives on.
     pub fn kill_earlier_runs(self) -> bool {
-        let is_earlier = |pid| brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run);
-        let earlier = || all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid));
+        let earlier = || all().filter(|&pid| pid != process::id() as i32 && self.is_left_by_earlier_run(pid));
         let found: Vec<_> = earlier().collect();
         let allowed = found.is_empty() || kill_families(|| earlier().collect());
         super::wait_until(super::KILL_TIMEOUT * 3 / 2, || {
-            !found.iter().any(|&pid| is_earlier(pid) && may_kill(pid))
+            !found.iter().any(|&pid| self.is_left_by_earlier_run(pid) && may_kill(pid))
         });
         allowed
+    }
+
+    fn is_left_by_earlier_run(self, pid: i32) -> bool {
+        brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run) && !has_ended(pid)
     }
 }
 
@@ -95,6 +98,12 @@ pub fn kill_families(find: impl Fn() -> Vec<i32>) -> bool {
 
 fn may_kill(pid: i32) -> bool {
     Pid::from_raw(pid).is_some_and(|pid| test_kill_process(pid).is_ok())
+}
+
+/// Whether only its exit code is left. It then holds no port or device, and the computer's first process may be slow to
+/// reap it, or never do so. The first thread is a zombie too while another is stuck on a disk, so the threads are counted.
+fn has_ended(pid: i32) -> bool {
+    stat_field(pid, 3) == Some('Z') && stat_field(pid, 20) == Some(1)
 }
 
 /// Whether that process is this one's parent, and alive. One that was killed while a thread of its was stuck on a disk
@@ -199,6 +208,22 @@ mod tests {
     use super::*;
 
     const IN_A_NAMESPACE: &str = "DRIFTNET_TEST_IN_A_NAMESPACE";
+
+    #[test]
+    fn nothing_waits_for_a_process_that_has_ended_and_is_not_reaped() {
+        let station = format!("the test in process {}", process::id());
+        let (earlier, this_run) = (Brand::new(&station, 1), Brand::new(&station, 2));
+        let mut left = Command::new("sleep").arg("600").spawn().unwrap();
+        let pid = Pid::from_child(&left);
+        let limit = Rlimit { current: Some(earlier.run), maximum: Some(earlier.station) };
+        rustix::process::prlimit(Some(pid), Resource::Locks, limit).unwrap();
+        assert!(this_run.is_left_by_earlier_run(left.id() as i32));
+
+        assert!(this_run.kill_earlier_runs());
+        waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+        assert!(!this_run.is_left_by_earlier_run(left.id() as i32));
+        left.wait().unwrap();
+    }
 
     /// The test runs again in a namespace of its own, where it can choose the next process's number.
     #[test]
