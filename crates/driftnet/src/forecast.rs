@@ -3,12 +3,12 @@
 use std::{fmt, time::Duration};
 
 use bytesize::ByteSize;
+use driftnet_control::status::words::range;
+use driftnet_host::warn;
 use driftnet_node::Radio;
 use driftnet_release::{Delta, Version};
 use driftnet_shore::forecast::{Estimate, PastDelivery, Range, before_publishing};
 use serde::Serialize;
-
-use crate::{status::words::range, warn};
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);

@@ -1,67 +1,34 @@
-//! The shipped `driftnet` program: the boat's daemon, the shore station and the operator's commands.
+//! The command line of the shipped `driftnet` program: its arguments, what it prints, and `doctor`.
 //!
-//! The protocol is in `driftnet-node` and the disk in `driftnet-store`. This crate gives them a clock, a socket,
-//! threads and a command line.
-//!
-//! | Modules | What they do |
-//! |---|---|
-//! | `commands`, `doctor`, `status` | The command line, and the words in which it reports. |
-//! | `daemon`, `supervisor` | Run a station, and the detector's commands. |
-//! | `control`, `sockets`, `api`, `web` | Carry a command's request to a running station, and serve the dashboard. |
-//! | `notify` | Tells a person what shore cannot settle alone. |
-//! | `config`, `last_config`, `overlay` | Read a station's settings. |
-//! | `identity`, `keys`, `anchor` | Read and write keys, and what else says who a station is. |
-//! | `data`, `replica`, `unsaved`, `files`, `bundle` | Open a station's two places, and write files that survive a power cut. |
+//! It stands on `driftnet-daemon`, `driftnet-control` and `driftnet-host`, and none of its code runs in a daemon.
 
 // These panic if the reader has left. `say` and `warn` do not.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
-mod anchor;
-mod api;
-mod archive;
-mod bundle;
 mod commands;
-mod config;
-mod control;
-mod daemon;
-mod data;
-mod deadline_disk;
 mod doctor;
-mod file_list;
-mod files;
 mod forecast;
-mod health_output;
-mod identity;
-mod kept_slots;
-mod keys;
-mod last_config;
-mod lock;
-mod no_model;
-mod notify;
-mod overlay;
-mod own_tracks;
-mod owner;
-mod panics;
-mod probe;
-mod process_group;
-mod replica;
 mod secrets;
-mod sockets;
-mod status;
-mod supervisor;
-mod timed;
-mod unsaved;
-mod web;
 
-pub use api::Access;
-pub use bundle::{BundleReader, BundleWriter};
-pub use commands::{Cli, to_stderr, warn};
-pub use config::Config;
-pub use control::{Call, Reply, Request, Unanswered, Unfinished, Who, wire};
-pub use daemon::lease::remaining as hold_remaining;
-pub use health_output::HealthOutput;
-pub use identity::Nameplate;
-pub use keys::Key;
-pub use probe::{Listener, Probe, ProbeKey};
-pub use process_group::Group;
-pub use web::{Session, Snapshots, picture};
+pub use commands::Cli;
+// What the tests, the lab and the fuzz targets use of the layers below.
+pub use driftnet_control::{
+    Call, Reply, Request, Unanswered, Who,
+    api::Access,
+    bundle::{BundleReader, BundleWriter},
+    wire,
+};
+pub use driftnet_daemon::{
+    health_output::HealthOutput,
+    station::lease::remaining as hold_remaining,
+    web::{Session, Snapshots, picture},
+};
+pub use driftnet_host::{
+    Unfinished,
+    config::Config,
+    identity::Nameplate,
+    keys::Key,
+    probe::{Listener, Probe, ProbeKey},
+    process_group::Group,
+    to_stderr, warn,
+};

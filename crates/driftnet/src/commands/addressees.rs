@@ -6,57 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
-use clap::Args;
-use driftnet_release::Selection;
-use driftnet_shore::Addressees;
-use serde::Deserialize;
-use utoipa::ToSchema;
+use anyhow::Result;
+use driftnet_control::{Client, Denied, Refused, status::words};
 
-use super::{quantities, terminal::live_line, timers};
-use crate::{
-    control::{Client, Denied, Refused},
-    status::words,
-};
+use super::{terminal::live_line, timers};
 
 /// The exit code when the time is up. The order stands.
 const TIMED_OUT: u8 = 4;
-
-#[derive(Args, Default, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct AddresseeArgs {
-    /// The boats, by name
-    #[arg(value_name = "BOATS", value_delimiter = ',', value_parser = quantities::name)]
-    names: Vec<String>,
-    /// The boats that have one of these labels
-    #[arg(long, alias = "label", value_name = "LABELS", value_delimiter = ',', value_parser = quantities::label)]
-    #[schema(value_type = Vec<String>)]
-    only: Vec<driftnet_release::Label>,
-    /// Every boat
-    #[arg(long)]
-    all: bool,
-}
-
-impl AddresseeArgs {
-    fn ways(&self) -> usize {
-        usize::from(!self.names.is_empty()) + usize::from(!self.only.is_empty()) + usize::from(self.all)
-    }
-
-    pub fn are_given(&self) -> bool {
-        self.ways() > 0
-    }
-
-    pub fn parse(self) -> Result<Addressees> {
-        ensure!(
-            self.ways() == 1,
-            "choose the boats in one way: by their names, with --only LABEL, or with --all"
-        );
-        Ok(Addressees {
-            names: self.names,
-            labels: Selection { only: self.only.into_iter().collect(), ..Selection::default() },
-        })
-    }
-}
 
 /// The client with which a command that has this `--timeout` gives its order.
 pub fn for_the_order(shore: Client, timeout: Option<Duration>) -> Client {
@@ -83,7 +39,7 @@ pub fn wait<T>(
         let left = left.clamp(timers::ANSWER_POLL_INTERVAL, timers::MIN_BOAT_ORDER_TIMEOUT);
         match look(&shore.with_timeout(left), seen) {
             Err(error) if error.is::<Denied>() || error.is::<Refused>() => {
-                return Err(error.context(crate::Unfinished(
+                return Err(error.context(driftnet_host::Unfinished(
                     "the order stands, but its answers cannot be followed".into(),
                 )));
             }

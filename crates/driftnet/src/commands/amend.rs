@@ -10,6 +10,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use driftnet_control::status::words::{self, list, versions};
+use driftnet_host::{
+    identity::{self, Nameplate},
+    keys::{Key, NewKeys, UsedKeys},
+    random_seed,
+};
 use driftnet_node::{Ledger, Withdrawal};
 use driftnet_release::{BoatId, Change, Public, Role, Roster, SigningKey, Subject, TrackName, Version, role};
 use serde_json::json;
@@ -18,13 +24,7 @@ use super::{
     Format, carry, certify,
     fleet::{CatchUp, Fleet},
     introduced::PublishedFiles,
-    list,
     shores::ShoreNames,
-};
-use crate::{
-    identity::{self, Nameplate, random_seed},
-    keys::{Key, NewKeys, UsedKeys},
-    status::words,
 };
 
 /// The most ranges of versions that a refusal names.
@@ -137,7 +137,7 @@ impl Rotate {
             lines.push("Copy the new rollout key into shore's identity folder, and restart shore.".into());
         }
         let live: Vec<_> = fleet.ledgers.iter().flat_map(Ledger::live).collect();
-        lines.push(format!("Live versions after the rotation: {}.", carry::versions(&live)));
+        lines.push(format!("Live versions after the rotation: {}.", versions(&live)));
         lines.push(fleet.next_step());
         format.tell(
             json!({ "keys": made, "track_keys": track_keys, "live": carry::numbers(&live) }),

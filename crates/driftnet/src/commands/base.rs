@@ -3,6 +3,8 @@
 use std::{path::Path, thread, time::Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
+use driftnet_control::{Client, Request, archive};
+use driftnet_host::warn;
 use driftnet_node::{Ledger, LedgerError, ReleaseStatus};
 use driftnet_release::{Release, Version};
 use driftnet_shore::FleetView;
@@ -10,11 +12,6 @@ use driftnet_store::{ModelFiles, version_folder};
 use tempfile::TempDir;
 
 use super::{open_model, terminal::busy, timers};
-use crate::{
-    archive,
-    control::{Client, Request},
-    warn,
-};
 
 /// Another base than the usual one, if the newest release was never staged and none of several shores holds it. That is
 /// what a shore leaves behind if it is lost during `publish`.

@@ -10,22 +10,23 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use driftnet_control::{
+    About, Client,
+    bundle::{BundleReader, Inspected},
+    operations::proof::caught_up,
+    status::{
+        StationStatus,
+        words::{self, versions},
+    },
+};
+use driftnet_host::{files, warn};
 use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Status};
 use driftnet_release::{RecordId, Release, Trust, Version, join};
 use serde_json::json;
 
 use super::{
-    ClientArgs, Format, list,
-    restored::caught_up,
+    ClientArgs, Format,
     terminal::{bar, busy},
-};
-use crate::{
-    BundleReader,
-    bundle::Inspected,
-    control::{About, Client},
-    files,
-    status::{StationStatus, words},
-    warn,
 };
 
 #[derive(Args)]
@@ -177,7 +178,9 @@ fn ensure_kept(release: &Release, outline: &Ledger, station: &Client) -> Result<
 pub fn tell_of_copies(station: &Client, release: &Release) {
     let (version, Ok(StationStatus { fleet, .. })) = (release.version, station.status()) else { return };
     match fleet.map(|fleet| fleet.shores) {
-        Some(shores) if !shores.is_empty() => warn(crate::status::shores::copies(&shores, version)),
+        Some(shores) if !shores.is_empty() => {
+            warn(driftnet_control::status::shores::copies(&shores, version))
+        }
         Some(_) => warn(format_args!(
             "Version {version} is saved here and in the second place, and no other station has it until it has spread."
         )),
@@ -289,10 +292,6 @@ impl Destination {
         warn(format_args!("No station has this until `driftnet import {}`.", path.display()));
         Ok(())
     }
-}
-
-pub fn versions(releases: &[&Release]) -> String {
-    list(releases.iter().map(|release| format!("{}{}", release.version, words::of_track(release.track()))))
 }
 
 /// The versions of the releases that are on the default track.

@@ -5,11 +5,12 @@ use std::{fs, io::ErrorKind, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_backhaul::certificates::{self, Files, Service};
+use driftnet_control::status::words::list;
+use driftnet_host::files;
 use driftnet_release::BoatId;
 use serde_json::json;
 
-use super::{Format, fleet::Fleet, list, shores::ShoreNames};
-use crate::files;
+use super::{Format, fleet::Fleet, shores::ShoreNames};
 
 #[derive(Args)]
 pub struct Certify {
@@ -17,7 +18,7 @@ pub struct Certify {
     #[arg(long, value_name = "FOLDER")]
     fleet: PathBuf,
     /// A shore, or a boat that is to be a gateway. Leave it out for an etcd member that has no shore
-    #[arg(required_unless_present = "host", value_parser = super::quantities::name)]
+    #[arg(required_unless_present = "host", value_parser = driftnet_host::quantities::name)]
     name: Option<String>,
     /// The machine's host name or IP address, for etcd. Each of several shores needs it. Can be given again
     #[arg(long, value_name = "HOST")]

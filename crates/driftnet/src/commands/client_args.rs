@@ -4,15 +4,15 @@ use std::{env, fs, path::PathBuf, sync::OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_control::{
+    Client,
+    api::{ShoreUrl, Shores, TokenSecret},
+};
+use driftnet_host::config::Config;
 use driftnet_node::Radio;
 use driftnet_release::TrackName;
 
 use super::StationArgs;
-use crate::{
-    api::{ShoreUrl, Shores, TokenSecret},
-    config::Config,
-    control::Client,
-};
 
 const TOKEN: &str = "DRIFTNET_TOKEN";
 

@@ -14,6 +14,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
+use driftnet_host::{
+    Unfinished, anchor, config,
+    files::{self, DraftFolder},
+    identity::{self, Nameplate},
+    keys::Key,
+    random_seed, warn,
+};
 use driftnet_release::{BoatId, Change, Envelopes, Label, Licence, Member, Roster, Secret, role};
 use serde_json::json;
 
@@ -22,13 +29,6 @@ use super::{
     fleet::{CatchUp, Fleet, FleetArgs},
     shores::ShoreNames,
     terminal::bar,
-};
-use crate::{
-    Unfinished, anchor, config,
-    files::{self, DraftFolder},
-    identity::{self, Nameplate, random_seed},
-    keys::Key,
-    warn,
 };
 
 /// The time goes on waiting for syncs, which a disk can serve together.
@@ -44,13 +44,13 @@ pub struct Enrol {
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// The new boats' names
-    #[arg(required_unless_present = "count", value_parser = super::quantities::name)]
+    #[arg(required_unless_present = "count", value_parser = driftnet_host::quantities::name)]
     names: Vec<String>,
     /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
     #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]
     count: Option<u16>,
     /// Labels for the new boats, such as their kind of hardware
-    #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = super::quantities::label)]
+    #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = driftnet_host::quantities::label)]
     label: Vec<Label>,
     /// Tell a fleet that is at sea, by an amendment. Once there is any amendment, this is always done
     #[arg(long)]

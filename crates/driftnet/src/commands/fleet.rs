@@ -13,6 +13,16 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use driftnet_control::bundle::{BundleReader, BundleWriter};
+use driftnet_host::{
+    config,
+    data::Data,
+    files::{self, DraftFolder},
+    identity::{self, Nameplate},
+    keys::{Key, NewKeys, UsedKeys},
+    lock::Lock,
+    random_seed, warn,
+};
 use driftnet_node::Ledgers;
 use driftnet_release::{
     BoatId, Change, Charter, FrameKey, Index, Licence, ModelSource, Record, Release, Roster, Secret,
@@ -22,15 +32,6 @@ use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
 use super::{Format, carry, new_model::NewModel, shores::ShoreNames, signed_here, terminal::busy};
-use crate::{
-    BundleReader, BundleWriter, config,
-    data::Data,
-    files::{self, DraftFolder},
-    identity::{self, Nameplate, random_seed},
-    keys::{Key, NewKeys, UsedKeys},
-    lock::Lock,
-    warn,
-};
 
 const FACTORY: &str = "factory";
 const AMENDMENTS: &str = "amendments";
@@ -107,7 +108,7 @@ pub struct NewShore {
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// A new name, such as shore-west, adds a shore. One that the fleet has replaces that shore
-    #[arg(long, default_value = "shore", value_parser = super::quantities::name)]
+    #[arg(long, default_value = "shore", value_parser = driftnet_host::quantities::name)]
     name: String,
 }
 
@@ -133,7 +134,7 @@ impl NewShore {
         let station = fleet.draft_station(plate.number, draft, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
             identity::write_station_key(folder, &own_key, &licence)?;
-            crate::anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
+            driftnet_host::anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
             joins.then(|| plate.write(folder)).transpose()?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;

@@ -3,20 +3,20 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use driftnet_control::Client;
+use driftnet_host::{
+    anchor,
+    config::Config,
+    data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
+    no_model,
+    unsaved::Unsaved,
+};
 use driftnet_node::Status;
 use driftnet_release::{Direct, Version};
 use driftnet_store::{RealDisk, Remembered, Store, version_in};
 use serde_json::json;
 
 use super::{Format, timers};
-use crate::{
-    anchor,
-    config::Config,
-    control::Client,
-    data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
-    no_model,
-    unsaved::Unsaved,
-};
 
 const REFUSAL: &str = "`current` is missing, rolled back or corrupt; `driftnet boat` starts the detector once it has a sound model";
 const LISTENING: &str =

@@ -8,17 +8,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_control::{Client, operations::options::AddresseeArgs, status::words};
+use driftnet_host::{Unfinished, quantities::duration};
 use driftnet_shore::{Addressees, FleetView, HoldOrder};
 use humantime::format_duration;
 use serde_json::json;
 
-use super::{
-    ClientArgs, Format,
-    addressees::{self, AddresseeArgs},
-    quantities::duration,
-    timers,
-};
-use crate::{Unfinished, control::Client, status::words};
+use super::{ClientArgs, Format, addressees, timers};
 
 #[derive(Args)]
 pub struct Hold {

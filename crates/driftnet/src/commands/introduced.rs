@@ -1,7 +1,7 @@
 //! What `publish` remembers of each release besides the records, so that it notices what comes back after a rollback.
 //!
 //! A manifest hashes a model only as a whole, and shore removes a model that is rolled back. So the publisher keeps
-//! a [list](crate::file_list), with a line for each file: the hash of its model's index, and its own hash.
+//! a [list](driftnet_host::file_list), with a line for each file: the hash of its model's index, and its own hash.
 //! The list also has [lines](Listed) for releases and their rollbacks.
 
 use std::{
@@ -13,16 +13,14 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_node::{Ledger, LedgerError};
-use driftnet_release::{BLOCK_SIZE, Hash, Manifest, ModelSource, Release, Version, places};
-use driftnet_shore::Listed;
-
-use super::terminal::shown;
-use crate::{
-    control::{Client, Denied},
+use driftnet_control::{Client, Denied, status::words::shown};
+use driftnet_host::{
     file_list::{self, Lines},
     warn,
 };
+use driftnet_node::{Ledger, LedgerError};
+use driftnet_release::{BLOCK_SIZE, Hash, Manifest, ModelSource, Release, Version, places};
+use driftnet_shore::Listed;
 
 /// A file is large if it has a mebibyte, or a tenth of its model. Labels and settings may come back without a question.
 const LARGE: u64 = 1 << 20;

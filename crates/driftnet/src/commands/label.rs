@@ -1,21 +1,15 @@
 //! Labels: giving them to boats, and picking boats by them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-};
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use driftnet_release::{BitSet, Label, MAX_LABELS, Roster, Selection, Subject};
+use driftnet_control::status::words;
+use driftnet_host::quantities::{label, name};
+use driftnet_release::{BitSet, Label, MAX_LABELS, Roster, Subject};
 use serde_json::json;
 
-use super::{
-    Format,
-    fleet::Fleet,
-    quantities::{label, name},
-};
-use crate::status::words;
+use super::{Format, fleet::Fleet};
 
 #[derive(Args)]
 pub struct Relabel {
@@ -101,25 +95,5 @@ impl Fleet {
             self.declare(Subject::Label { label, boats })?;
         }
         Ok(has_changed)
-    }
-}
-
-#[derive(Args, serde::Deserialize, utoipa::ToSchema)]
-pub struct SelectionArgs {
-    /// Only the boats that have one of these labels
-    #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = label)]
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    only: Vec<Label>,
-    /// No boat that has one of these labels
-    #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = label)]
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    never: Vec<Label>,
-}
-
-impl From<SelectionArgs> for Selection {
-    fn from(SelectionArgs { only, never }: SelectionArgs) -> Self {
-        Self { only: BTreeSet::from_iter(only), never: BTreeSet::from_iter(never) }
     }
 }

@@ -9,11 +9,10 @@ use std::{
 };
 
 use anyhow::{Result, bail};
+use driftnet_host::files;
 use driftnet_node::Ledger;
 use driftnet_release::{Epoch, Public, Version, role};
 use driftnet_store::of_track;
-
-use crate::files;
 
 pub struct LastPublished {
     file: PathBuf,

@@ -1,54 +1,38 @@
 //! Fetching the end of boats' logs.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
+    collections::BTreeSet,
     process::ExitCode,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::Args;
-use driftnet_node::Unconfirmed;
-use driftnet_release::{BoatId, printable};
-use driftnet_shore::{Addressees, BoatLog, BoatView, FleetView, Order, Refusal};
-use serde::Serialize;
-use utoipa::ToSchema;
-
-use super::{
-    ClientArgs, Format,
-    addressees::{self, AddresseeArgs},
-    station::NOT_SHORE,
+use driftnet_control::{
+    Client,
+    operations::{
+        logs::{SavedLog, SavedLogs, look, saved},
+        options::AddresseeArgs,
+    },
 };
-use crate::{Unfinished, control::Client, status::words};
+use driftnet_host::Unfinished;
+use driftnet_node::Unconfirmed;
+use driftnet_shore::{BoatLog, FleetView, Order};
+
+use super::{ClientArgs, Format, addressees};
 
 #[derive(Args)]
 pub struct Logs {
     #[command(flatten)]
     boats: AddresseeArgs,
     /// Stop waiting after this long, and exit with 4. Shore goes on asking
-    #[arg(long, value_name = "TIME", value_parser = super::quantities::duration, default_value = "2m")]
+    #[arg(long, value_name = "TIME", value_parser = driftnet_host::quantities::duration, default_value = "2m")]
     timeout: Duration,
     /// Ask for nothing, and show the last log that each boat has sent
     #[arg(long, conflicts_with = "timeout")]
     saved: bool,
     #[command(flatten)]
     station: ClientArgs,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct SavedLogs {
-    logs: Vec<SavedLog>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct SavedLog {
-    boat: String,
-    /// Whether shore is still asking this boat for a newer log.
-    awaited: bool,
-    /// Null, like `text`, if the boat has sent no log.
-    received_s_ago: Option<u64>,
-    text: Option<String>,
 }
 
 impl Logs {
@@ -95,59 +79,5 @@ impl Logs {
             )));
         }
         format.print(&logs).map(|()| code)
-    }
-}
-
-pub fn saved(shore: &Client, whom: &Addressees) -> Result<SavedLogs> {
-    let fleet = look(shore)?;
-    for name in &whom.names {
-        ensure!(fleet.boats.iter().any(|boat| boat.name == *name), Refusal::NoSuchBoat(name.clone()));
-    }
-    let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
-    ensure!(
-        !boats.is_empty(),
-        "that picks no boat; `driftnet status --boats` shows the boats and their labels"
-    );
-    Ok(SavedLogs::new(&fleet, &boats, &shore.boat_logs(boats.clone())?))
-}
-
-fn look(shore: &Client) -> Result<FleetView> {
-    shore.status()?.fleet.context(NOT_SHORE)
-}
-
-impl SavedLogs {
-    fn new(fleet: &FleetView, boats: &BTreeSet<BoatId>, logs: &[BoatLog]) -> Self {
-        let logs: BTreeMap<_, _> = logs.iter().map(|log| (log.boat, log)).collect();
-        let saved = |boat: &BoatView| SavedLog {
-            boat: boat.name.clone(),
-            awaited: boat.log_awaited,
-            received_s_ago: logs.get(&boat.id).map(|log| fleet.unix_s.saturating_sub(log.unix_s)),
-            text: logs.get(&boat.id).map(|log| printable(&log.text)),
-        };
-        Self { logs: fleet.boats.iter().filter(|boat| boats.contains(&boat.id)).map(saved).collect() }
-    }
-}
-
-/// Each of a boat's lines begins with its name and a bar, so that none can pass for another boat's or for this program's.
-impl fmt::Display for SavedLog {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let name = &self.boat;
-        if self.awaited {
-            write!(
-                f,
-                "{name} has not answered. Shore goes on asking, and `driftnet logs {name} --saved` will show the answer. "
-            )?;
-        }
-        match self.received_s_ago {
-            Some(age) => write!(f, "This log of {name} came {} ago:", words::span(age))?,
-            None => write!(f, "Shore has no log of {name}.")?,
-        }
-        self.text.iter().flat_map(|text| text.lines()).try_for_each(|line| write!(f, "\n{name}| {line}"))
-    }
-}
-
-impl fmt::Display for SavedLogs {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&Vec::from_iter(self.logs.iter().map(SavedLog::to_string)).join("\n"))
     }
 }

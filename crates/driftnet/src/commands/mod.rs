@@ -1,15 +1,16 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
-pub(crate) mod addressees;
+mod addressees;
 mod amend;
-pub(crate) mod backup;
+mod backup;
 mod base;
 mod carry;
 mod certify;
 mod client_args;
 mod clutter;
 mod enrol;
-pub(crate) mod export;
+mod evidence;
+mod export;
 mod fit;
 mod fleet;
 mod guard;
@@ -17,7 +18,7 @@ mod hold;
 mod introduced;
 mod label;
 mod last_published;
-pub(crate) mod logs;
+mod logs;
 mod model_parts;
 mod new_delta;
 mod new_model;
@@ -25,48 +26,42 @@ mod new_track;
 mod notify;
 mod own_release;
 mod publish;
-pub(crate) mod quantities;
 mod resolve_clone;
-mod restored;
 mod retry;
 mod reunite;
 mod reverts;
 mod review;
-pub(crate) mod rollout;
-mod rules;
+mod rollout;
 mod shores;
 mod signed_here;
-pub mod slot;
-pub(crate) mod stage;
+mod slot;
+mod stage;
 mod station;
-pub(crate) mod status;
-pub(crate) mod terminal;
+mod status;
+mod terminal;
 mod timers;
-pub(crate) mod token;
+mod token;
 mod vouch;
-pub(crate) mod wait;
+mod wait;
 
 use std::{
-    fmt::Display,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, CommandFactory, Parser, Subcommand};
+use driftnet_daemon::{Role, supervisor::Supervise};
+use driftnet_host::{
+    config::{self, Config},
+    last_config, owner, warn,
+};
 use driftnet_release::TrackName;
 use driftnet_store::ModelFiles;
 
-pub use self::terminal::{to_stderr, warn};
 use self::{
     client_args::ClientArgs,
     terminal::{Format, say},
-};
-use crate::{
-    config::{self, Config},
-    daemon::{self, Role},
-    last_config, owner,
-    supervisor::Supervise,
 };
 
 /// Signed model updates for a fleet of boats on a lossy radio mesh.
@@ -192,7 +187,7 @@ impl Cli {
         let is_limited = command.is_for_all_of().is_some_and(|station| station.track.is_some());
         ensure!(!is_limited, "this command is always about every track; leave out --track");
         if let Some(station) = command.opens() {
-            crate::keys::never_ask_for_pins();
+            driftnet_host::keys::never_ask_for_pins();
             owner::become_owner(&station.config, matches!(command, Command::Boat(_) | Command::Shore(_)))?;
         }
         let result = match command {
@@ -202,8 +197,8 @@ impl Cli {
             Command::NewTrack(command) => command.run(format),
             Command::Label(command) => command.run(format),
             Command::Certify(command) => command.run(format),
-            Command::Boat(station) => daemon::run(&station.config, Role::Boat),
-            Command::Shore(station) => daemon::run(&station.config, Role::Shore),
+            Command::Boat(station) => driftnet_daemon::run(&station.config, Role::Boat),
+            Command::Shore(station) => driftnet_daemon::run(&station.config, Role::Shore),
             Command::Fit(command) => command.run(format),
             Command::Publish(command) => command.run(format),
             Command::Rollout(command) => return command.run(format),
@@ -229,7 +224,7 @@ impl Cli {
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
             Command::Slot(command) => command.run(),
-            Command::Pkcs11 => crate::keys::serve_token(),
+            Command::Pkcs11 => driftnet_host::keys::serve_token(),
             Command::Guard(station) => guard::run(&station.config()?, format),
             Command::Recover(station) => station::recover(&station, format),
         };
@@ -252,7 +247,7 @@ impl StationArgs {
     fn config(&self) -> Result<Config> {
         let (config, error) = last_config::load(&self.config)?;
         if let Some(error) = error {
-            terminal::warn(format_args!("warning: using the last config that worked; {error:#}"));
+            warn(format_args!("warning: using the last config that worked; {error:#}"));
         }
         Ok(config.on_track(self.track.unwrap_or_default()))
     }
@@ -277,9 +272,4 @@ fn complete(shell: clap_complete::Shell) -> Result<()> {
 fn open_model(path: &Path) -> Result<ModelFiles> {
     ModelFiles::open(path)
         .with_context(|| format!("cannot read {}; name the model's file or folder", path.display()))
-}
-
-fn list(items: impl IntoIterator<Item = impl Display>) -> String {
-    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
-    if items.is_empty() { "none".into() } else { items.join(", ") }
 }

@@ -7,14 +7,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_control::status::words::shown;
+use driftnet_host::warn;
 use driftnet_release::{Model, ModelSource};
 use driftnet_store::ModelFiles;
 
-use super::{
-    clutter::Clutter,
-    open_model,
-    terminal::{shown, warn},
-};
+use super::{clutter::Clutter, open_model};
 
 #[derive(Args, Clone, Default)]
 pub struct Parts {

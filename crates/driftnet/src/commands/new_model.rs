@@ -7,18 +7,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use driftnet_control::status::words::{list, shown};
+use driftnet_host::{own_tracks, warn};
 use driftnet_release::{Index, MemoryModel, Model, ModelFile, ModelSource, TrackName};
 use driftnet_store::ModelFiles;
 
 use super::{
     clutter::Clutter,
-    list,
     model_parts::{self, LeftOut, Parts},
     own_release,
     review::{self, Listing},
-    terminal::{busy, shown},
+    terminal::busy,
 };
-use crate::{own_tracks, secrets, warn};
+use crate::secrets;
 
 pub struct NewModel {
     pub files: ModelFiles,

@@ -10,6 +10,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_control::{bundle::BundleWriter, operations::options::SelectionArgs, status::words::list};
+use driftnet_host::{
+    Unfinished,
+    config::{self, Config},
+    files, identity,
+    keys::{NewReleaseKey, UsedKeys},
+    own_tracks,
+};
 use driftnet_node::transfer::USUAL_HOPS;
 use driftnet_release::{
     BitSet, Founding, Index, MAX_TRACKS, MemoryModel, Release, Selection, SigningKey, Subject, TrackName,
@@ -17,17 +25,7 @@ use driftnet_release::{
 };
 use serde_json::json;
 
-use super::{
-    Format, fleet::Fleet, label::SelectionArgs, list, new_delta::NewDelta, new_model::NewModel,
-    terminal::busy,
-};
-use crate::{
-    BundleWriter, Unfinished,
-    config::{self, Config},
-    files, identity,
-    keys::{NewReleaseKey, UsedKeys},
-    own_tracks,
-};
+use super::{Format, fleet::Fleet, new_delta::NewDelta, new_model::NewModel, terminal::busy};
 
 #[derive(Args)]
 pub struct NewTrack {
@@ -134,7 +132,7 @@ fn write_bundle(fleet: &Fleet, track: TrackName, packed: &NewDelta) -> Result<St
 }
 
 /// Version 1 of Driftnet's own tracks stands for what each boat has already, so its one file is only a placeholder. So is
-/// that of a track with [no model](crate::no_model).
+/// that of a track with [no model](driftnet_host::no_model).
 fn first_version(track: TrackName, model: Option<PathBuf>, scratch: &Path) -> Result<PathBuf> {
     if own_tracks::kind_of(track).is_none() {
         let blank = MemoryModel::blank();

@@ -1,13 +1,12 @@
 //! Tries the routes by which shore wakes someone.
 
 use anyhow::Result;
+use driftnet_control::status::words::list;
+use driftnet_daemon::notify::{self, Route};
+use driftnet_host::warn;
 use serde_json::json;
 
-use super::{ClientArgs, Format, list};
-use crate::{
-    notify::{self, Route},
-    warn,
-};
+use super::{ClientArgs, Format};
 
 /// A shore that runs sends the test itself: its user, sandbox and environment are not this command's.
 pub fn test(station: &ClientArgs, format: Format) -> Result<()> {

@@ -5,11 +5,10 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+use driftnet_control::status::words::{list, shown};
+use driftnet_host::{overlay::Overlay, own_tracks::program_for};
 use driftnet_launcher::Kind;
 use driftnet_release::{ModelFile, ModelSource, places};
-
-use super::{list, terminal::shown};
-use crate::{overlay::Overlay, own_tracks::program_for};
 
 /// Each processor, with its number in an ELF header.
 const PROCESSORS: [(&str, u64); 2] = [("x86_64", 62), ("aarch64", 183)];

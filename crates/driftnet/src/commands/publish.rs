@@ -5,6 +5,8 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
 use clap::{ArgGroup, Args};
+use driftnet_control::{Client, bundle::BundleWriter, operations::proof::caught_up};
+use driftnet_host::{identity, keys::OutsideSigner, warn};
 use driftnet_node::{Ledger, Radio, ReleaseStatus, Unconfirmed, transfer::USUAL_HOPS};
 use driftnet_release::{
     Cut, Delta, Description, Manifest, Record, Release, TrackName, Verified, Version, join,
@@ -23,11 +25,10 @@ use super::{
     model_parts::Parts,
     new_delta::NewDelta,
     new_model::NewModel,
-    restored::caught_up,
     review::{self, Listing},
     terminal::busy,
 };
-use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::OutsideSigner, warn};
+use crate::forecast::Forecast;
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("unsent").args(["out", "dry_run"]))]
@@ -190,7 +191,7 @@ impl Publish {
         let is_out = delivered
             .as_ref()
             .err()
-            .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
+            .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<driftnet_host::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
         is_out.then(|| published.note_release(ledger, &manifest));
         delivered?;
@@ -253,7 +254,7 @@ impl Publish {
         };
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
-        let is_model = crate::own_tracks::kind_of(base.track()).is_none();
+        let is_model = driftnet_host::own_tracks::kind_of(base.track()).is_none();
         let compare = || {
             anyhow::Ok((
                 Listing::new(&base_model, &model.files, |path| model.origin_of(path))?,

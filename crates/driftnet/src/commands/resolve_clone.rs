@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use clap::Args;
+use driftnet_host::quantities::name;
 use driftnet_shore::Order;
 use serde_json::json;
 
-use super::{ClientArgs, Format, quantities::name};
+use super::{ClientArgs, Format};
 
 #[derive(Args)]
 pub struct ResolveClone {

@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use clap::Args;
+use driftnet_control::status::words::list;
+use driftnet_host::quantities::name;
 use driftnet_release::Version;
 use driftnet_shore::Order;
 use serde_json::json;
 
-use super::{ClientArgs, Format, list, quantities::name};
+use super::{ClientArgs, Format};
 
 #[derive(Args)]
 pub struct Retry {

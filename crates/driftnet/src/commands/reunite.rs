@@ -10,12 +10,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
+use driftnet_control::status::words::{list, versions};
+use driftnet_host::{identity, warn};
 use driftnet_node::{Ledger, Ledgers};
 use driftnet_release::{Crossing, Founding, Omission, Public, Rollback, Roster, Subject, Trust, role};
 use serde_json::json;
 
-use super::{Format, carry, fleet::Fleet, list};
-use crate::{identity, warn};
+use super::{Format, carry, fleet::Fleet};
 
 #[derive(Args)]
 pub struct Reunite {
@@ -97,7 +98,7 @@ impl Reunite {
         let of_releases = (!left_out.is_empty()).then(|| {
             format!(
                 "left out version {}, and so erased any rollback of it that a crew had signed",
-                carry::versions(&left_out)
+                versions(&left_out)
             )
         });
         let of_declarations = (!lost.is_empty()).then(|| format!("changed {}", list(lost.iter().cloned())));

@@ -7,13 +7,13 @@ use std::{
     iter,
 };
 
+use driftnet_control::{Client, status::no_model};
 use driftnet_node::Ledger;
 use driftnet_release::{Release, TrackName, Version};
 use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
 use super::timers;
-use crate::{control::Client, status::no_model};
 
 #[derive(Serialize)]
 pub struct Reverts {

@@ -10,14 +10,13 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
+use driftnet_control::status::words::{list, shown};
+use driftnet_host::warn;
 use driftnet_node::Ledger;
 use driftnet_release::{BLOCK_SIZE, MemoryModel, Model, ModelFile, ModelSource, Version, places};
 use serde::Serialize;
 
-use super::{
-    introduced::Withdrawn,
-    terminal::{shown, warn},
-};
+use super::introduced::Withdrawn;
 
 /// Versions only rise, so a mistyped one cannot be taken back.
 const LONGEST_STEP: u32 = 100;
@@ -70,7 +69,7 @@ impl Listing {
             lines.push(line(file, change));
         }
         let is_blank = base.files() == MemoryModel::blank().files;
-        earlier.retain(|path, _| !is_blank && *path != crate::own_tracks::PLACEHOLDER);
+        earlier.retain(|path, _| !is_blank && *path != driftnet_host::own_tracks::PLACEHOLDER);
         lines.extend(earlier.into_values().map(|(file, _)| line(file, Change::Missing)));
         lines.sort_by_key(|line| (line.change, line.from.is_none()));
         Ok(Self(lines))
@@ -134,12 +133,9 @@ pub fn concerns(
     let missing =
         listing.0.iter().filter(|line| line.change == Change::Missing).map(|line| shown(&line.path));
     // A release of Driftnet's own program or config has had its files checked by name already.
-    let is_model = crate::own_tracks::kind_of(ledger.track()).is_none();
+    let is_model = driftnet_host::own_tracks::kind_of(ledger.track()).is_none();
     let missing = missing.clone().next().filter(|_| is_model).map(|_| {
-        format!(
-            "Files of the base version are missing, and boats will not have them: {}.",
-            super::list(missing)
-        )
+        format!("Files of the base version are missing, and boats will not have them: {}.", list(missing))
     });
     let newest = ledger.releases()[0].version;
     let jump = (version.0.saturating_sub(newest.0) > LONGEST_STEP).then(|| {

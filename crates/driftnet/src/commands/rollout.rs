@@ -4,25 +4,25 @@ use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use driftnet_control::{
+    Client,
+    operations::options::PlanArgs,
+    status::{held_back, words::list},
+};
+use driftnet_host::{Unfinished, quantities::duration, warn};
 use driftnet_release::{Version, verdict::cohort_size};
-use driftnet_shore::{AuditAction, Course, FleetView, HeldShare, Order, Plan};
+use driftnet_shore::{AuditAction, FleetView, Order, Plan};
 use humantime::format_duration;
-use serde::Deserialize;
 use serde_json::json;
-use utoipa::ToSchema;
 
 use super::{
     ClientArgs, Format,
-    label::SelectionArgs,
-    list,
-    quantities::{Share, duration, optional_duration, percents, whole_seconds},
+    evidence::{taken_in, warn_of_weak_evidence},
     reverts::Reverts,
-    rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::{warn_unless_shared, warn_unless_witnessed},
     timers,
     wait::wait,
 };
-use crate::{Unfinished, control::Client, status::held_back, warn};
 
 #[derive(Args)]
 pub struct Rollout {
@@ -43,42 +43,6 @@ pub struct Rollout {
     station: ClientArgs,
 }
 
-/// The options of a new rollout.
-#[derive(Args, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct PlanArgs {
-    /// Shares of the fleet, in percent, as in 3%,25% [default: those of its unfinished rollout, or else 3,25,100]
-    #[arg(long, value_delimiter = ',')]
-    #[schema(value_type = Option<Vec<f64>>)]
-    stages: Option<Vec<Share>>,
-    /// After each stage, wait for `promote`. --gate=false ends that
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_possible_values = true)]
-    gate: Option<bool>,
-    #[command(flatten)]
-    #[serde(flatten)]
-    rules: Rules,
-    #[command(flatten)]
-    #[serde(flatten)]
-    labels: SelectionArgs,
-    #[command(flatten)]
-    #[serde(flatten)]
-    hold_back: HoldBackArgs,
-}
-
-impl PlanArgs {
-    pub fn parse(self) -> Result<Plan> {
-        let HoldBackArgs { hold_back, hold_back_for } = self.hold_back;
-        let held = hold_back.map(|share| percents(&[share])).transpose()?.map(|it| it[0]);
-        let course = Course {
-            stages: self.stages.map(|stages| percents(&stages)).transpose()?,
-            gate: self.gate,
-            held_share: held.map(|it| if it == 0.0 { HeldShare::Nobody } else { HeldShare::Percent(it) }),
-            held_for_s: hold_back_for.map(|time| whole_seconds(time, "--hold-back-for")).transpose()?,
-        };
-        self.rules.parse(self.labels, course)
-    }
-}
-
 #[derive(Clone, Copy, ValueEnum)]
 enum Action {
     /// Sign no more stages of this version until `resume`. Shore still rolls a sick version back
@@ -90,22 +54,6 @@ enum Action {
     Abort,
     /// Order nothing, and wait as --wait does
     Wait,
-}
-
-/// How many boats stay behind after the last stage, and for how long.
-#[derive(Args, Deserialize, ToSchema)]
-struct HoldBackArgs {
-    /// The share that stays on the old version after the stage of 100%, so that a late fall can be told from weather.
-    /// 0 holds none back [default: the version's own, or else 2%, from 6 to 32 boats; a tenth under 60 boats;
-    /// none under 20]
-    #[arg(long, value_name = "SHARE")]
-    #[schema(value_type = Option<f64>)]
-    hold_back: Option<Share>,
-    /// How long those boats stay [default: the version's own time, or else 24h]
-    #[arg(long, value_name = "TIME", value_parser = duration)]
-    #[serde(default, deserialize_with = "optional_duration")]
-    #[schema(value_type = Option<String>)]
-    hold_back_for: Option<Duration>,
 }
 
 impl Rollout {

@@ -3,10 +3,10 @@
 use std::{fs, io::ErrorKind};
 
 use anyhow::{Context, Result, ensure};
+use driftnet_host::{files, identity::Nameplate};
 use driftnet_release::BoatId;
 
 use super::{enrol::is_name, fleet::Fleet};
-use crate::{files, identity::Nameplate};
 
 const FILE: &str = "shores";
 

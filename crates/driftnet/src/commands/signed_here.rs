@@ -5,11 +5,11 @@
 
 use std::{env, fs, path::PathBuf};
 
+use driftnet_host::{files, warn};
 use driftnet_node::Ledgers;
 use driftnet_release::Trust;
 
 use super::carry;
-use crate::{files, warn};
 
 /// The file is named after the charter, since two older fleets can have one identity.
 fn path(trust: &Trust) -> Option<PathBuf> {

@@ -4,35 +4,27 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_control::{
+    Client, Unanswered,
+    bundle::BundleWriter,
+    operations::{options::StagingArgs, rollback::unless_shared},
+    status::words,
+};
+use driftnet_host::{identity, keys::Key, warn};
 use driftnet_node::Ledger;
 use driftnet_release::{Version, role};
-use driftnet_shore::{self as shore, Course, Order, Staging};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use driftnet_shore::{self as shore, Order, Staging};
+use serde::Serialize;
 
 use super::{
     ClientArgs, Format,
     carry::Destination,
-    label::SelectionArgs,
-    quantities::{Share, percents},
+    evidence::{taken_in, warn_of_weak_evidence},
     reverts::Reverts,
-    rules::{Rules, taken_in, warn_of_weak_evidence},
-    terminal::warn,
-};
-use crate::{
-    BundleWriter,
-    control::{Client, Unanswered},
-    identity,
-    keys::Key,
-    status::words,
 };
 
 /// This many names are enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
-const NOT_SHARED: &str = "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
-    sending it. If this computer is lost first, give the rollback again.";
-const NEITHER_SYNCED_NOR_SHARED: &str = "Warning: the rollback is in force here, but no other station has said that it has it. \
-    This one goes on sending it. If it is lost here first, give the rollback again.";
 
 #[derive(Args)]
 pub struct Stage {
@@ -41,28 +33,6 @@ pub struct Stage {
     staging: StagingArgs,
     #[command(flatten)]
     station: ClientArgs,
-}
-
-/// The options of one stage.
-#[derive(Args, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct StagingArgs {
-    /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
-    #[arg(long)]
-    #[schema(value_type = f64)]
-    percent: Share,
-    #[command(flatten)]
-    #[serde(flatten)]
-    rules: Rules,
-    #[command(flatten)]
-    #[serde(flatten)]
-    labels: SelectionArgs,
-}
-
-impl StagingArgs {
-    pub fn parse(self, version: Version) -> Result<Staging> {
-        Ok(self.rules.parse(self.labels, Course::default())?.staging(version, percents(&[self.percent])?[0]))
-    }
 }
 
 impl Stage {
@@ -183,13 +153,4 @@ pub fn warn_unless_witnessed(shore: &Client) {
              copy of shore's disks would undo it unnoticed.",
         );
     }
-}
-
-/// The warning for a rollback that no other station confirms in time.
-pub fn unless_shared(station: &Client, synced: &Result<()>) -> Option<&'static str> {
-    (!station.is_soon_in_step()).then_some(if synced.is_ok() {
-        NOT_SHARED
-    } else {
-        NEITHER_SYNCED_NOR_SHARED
-    })
 }

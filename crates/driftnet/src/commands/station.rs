@@ -4,22 +4,18 @@ use std::{thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use driftnet_host::{
+    data::{Data, SECOND_IS_UNREAD, of_track},
+    identity,
+    own_tracks::kind_of,
+    warn,
+};
 use driftnet_release::Release;
 use driftnet_store::{Contents, Job, current_link};
 use serde_json::json;
 
-use super::{
-    Format, StationArgs,
-    terminal::{busy, warn},
-    timers,
-};
-use crate::{
-    data::{Data, SECOND_IS_UNREAD, of_track},
-    doctor, identity,
-    own_tracks::kind_of,
-};
-
-pub const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
+use super::{Format, StationArgs, terminal::busy, timers};
+use crate::doctor;
 
 #[derive(Args)]
 pub struct Doctor {

@@ -1,22 +1,22 @@
 //! Looking at a running station.
 
 use std::{
-    fmt,
     io::{self, IsTerminal, Write},
     thread,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
-use driftnet_shore::Unproven;
-use serde::Serialize;
+use driftnet_control::{
+    Client,
+    operations::{
+        NOT_SHORE,
+        status::{Part, look},
+    },
+};
 use serde_json::json;
 
-use super::{ClientArgs, Format, restored::doubt_of, station::NOT_SHORE, terminal::say, timers};
-use crate::{
-    control::Client,
-    status::{AuditLog, Boats, Counters, StationStatus, WithTracks},
-};
+use super::{ClientArgs, Format, terminal::say, timers};
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 
@@ -41,7 +41,7 @@ pub struct Status {
 impl Status {
     pub fn run(self, format: Format) -> Result<()> {
         let station = self.station.client()?;
-        let look_again = || look(&station, self.station.track().is_none(), self.part(), format);
+        let look_again = || look(&station, self.station.track().is_none(), self.part(), format.form());
         let mut look = look_again()?;
         if !self.watch {
             return say(look);
@@ -67,60 +67,6 @@ impl Status {
             _ => Part::All,
         }
     }
-}
-
-#[derive(Clone, Copy)]
-pub enum Part {
-    All,
-    Boats,
-    Audit,
-    Transfer,
-}
-
-/// A part of shore's state that is shown apart from its status, with the same mark as that.
-#[derive(Serialize)]
-pub struct Marked<T> {
-    #[serde(flatten)]
-    answer: T,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    may_be_old: Option<Unproven>,
-}
-
-impl<T> Marked<T> {
-    /// The answer must be no older than the status.
-    pub fn by(status: &StationStatus, answer: T) -> Self {
-        Self { answer, may_be_old: status.fleet.as_ref().and_then(doubt_of) }
-    }
-}
-
-impl<T: fmt::Display> fmt::Display for Marked<T> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.answer.fmt(f)?;
-        self.may_be_old.iter().try_for_each(|why| write!(f, "\nThis may be old, because {why}."))
-    }
-}
-
-pub fn look(station: &Client, of_every_track: bool, part: Part, format: Format) -> Result<String> {
-    let tracks = if of_every_track { station.every_status()? } else { vec![station.status()?] };
-    let report = &tracks[0];
-    let fleet = || report.fleet.as_ref().context(NOT_SHORE);
-    Ok(match part {
-        Part::Boats => format.render(
-            Marked::by(report, json!({ "boats": fleet()?.boats })),
-            Marked::by(report, Boats(report.overview().context(NOT_SHORE)?)),
-        ),
-        Part::Audit => {
-            let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;
-            format.render(Marked::by(report, json!({ "audit": log.0 })), Marked::by(report, log))
-        }
-        Part::Transfer => {
-            format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))
-        }
-        Part::All => {
-            let all = WithTracks { first: report, others: &tracks[1..] };
-            format.render(all.json(), &all)
-        }
-    })
 }
 
 pub fn dashboard(shore: &Client, format: Format) -> Result<()> {

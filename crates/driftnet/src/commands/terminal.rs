@@ -7,11 +7,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Args;
+use driftnet_control::operations::status::Form;
+use driftnet_host::Unfinished;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use super::timers;
-use crate::Unfinished;
 
 #[derive(Args, Clone, Copy)]
 pub struct Format {
@@ -21,8 +22,6 @@ pub struct Format {
 }
 
 impl Format {
-    pub const JSON: Self = Self { json: true };
-
     pub fn print(self, result: &(impl Serialize + Display)) -> Result<()> {
         self.tell(result, result)
     }
@@ -33,11 +32,11 @@ impl Format {
     }
 
     pub fn render(self, facts: impl Serialize, text: impl Display) -> String {
-        if self.json {
-            serde_json::to_string(&facts).expect("results are plain data")
-        } else {
-            text.to_string()
-        }
+        self.form().render(facts, text)
+    }
+
+    pub fn form(self) -> Form {
+        if self.json { Form::Json } else { Form::Text }
     }
 }
 
@@ -51,27 +50,6 @@ pub fn say(text: impl Display) -> Result<()> {
     }
 }
 
-/// The API runs the commands' code inside the daemon, whose stderr is its log.
-pub fn warn(text: impl Display) {
-    if tracing::enabled!(tracing::Level::WARN) { tracing::warn!("{text}") } else { to_stderr(text) }
-}
-
-/// A line on stderr. Unlike `eprintln!`, this does not mind if it cannot be written: the exit code must still be true.
-///
-/// An error may quote a path from anywhere, so characters that would steer the terminal are escaped.
-pub fn to_stderr(text: impl Display) {
-    let escape = |it: char| match it.is_control() && !matches!(it, '\n' | '\t') {
-        true => it.escape_debug().to_string(),
-        false => it.to_string(),
-    };
-    let _ = writeln!(io::stderr(), "{}", text.to_string().chars().map(escape).collect::<String>());
-}
-
-/// A file's name as text on one line, with whatever does not print as itself escaped.
-pub fn shown(name: &str) -> String {
-    name.escape_debug().to_string().replace("\\'", "'")
-}
-
 /// A progress bar, which vanishes when it is dropped.
 pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
     styled(ProgressBar::new(length), doing, "{msg:10} {bar:40.cyan/dim} {percent:>3}%, {eta} left")
@@ -79,9 +57,15 @@ pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
 
 /// Shows a spinner during work whose length is not known.
 pub fn busy<T>(doing: &'static str, work: impl FnOnce() -> T) -> T {
+    let _spinner = spinner(doing);
+    work()
+}
+
+/// A spinner, which vanishes when it is dropped.
+pub fn spinner(doing: &'static str) -> ProgressBar {
     let spinner = styled(ProgressBar::no_length(), doing, "{spinner:.cyan} {msg} ({elapsed})");
     spinner.enable_steady_tick(timers::SPINNER_INTERVAL);
-    work()
+    spinner
 }
 
 /// A line with a spinner and a clock, for a long wait. It vanishes when it is dropped.
@@ -94,15 +78,4 @@ pub fn live_line() -> ProgressBar {
 fn styled(bar: ProgressBar, doing: &'static str, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is sound").progress_chars("━╸─");
     bar.with_style(style).with_message(doing).with_finish(ProgressFinish::AndClear)
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn in_a_daemon_a_warning_is_a_line_of_the_log() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let log = tracing_subscriber::fmt().with_writer(file.reopen().unwrap()).finish();
-        tracing::subscriber::with_default(log, || super::warn("Waiting"));
-        assert!(std::fs::read_to_string(file).unwrap().contains("Waiting"));
-    }
 }

@@ -14,10 +14,6 @@ pub(super) const MIN_ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const MIN_BOAT_ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a rollback waits to learn how many boats it will change.
 pub(super) const REVERT_COUNT_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a command waits for a restored shore to meet a boat. An order to stage waits as long.
-pub(super) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often a command asks whether a restored shore has met a boat.
-pub(super) const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long `guard` waits for the daemon, and for the second place.
 pub(super) const GUARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long `recover` waits for the second place, since the detector waits for `recover`.
@@ -31,13 +27,6 @@ pub(super) const BASE_BUILD_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) const BASE_FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a command asks whether the base is built.
 pub(super) const BASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-// Backups.
-
-/// How long `backup` and `restore` wait for a second place, which may hang.
-pub(super) const BACKUP_SECOND_PLACE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a backup through the API may be silent. Shore sends nothing until it has copied and verified every model.
-pub(super) const REMOTE_BACKUP_TIMEOUT: Duration = Duration::from_secs(3600);
 
 // Showing progress.
 

@@ -1,23 +1,16 @@
 //! The tokens by which people and pipelines use shore's API.
 
-use std::{
-    fmt,
-    time::{Duration, UNIX_EPOCH},
+use anyhow::Result;
+use clap::Subcommand;
+use driftnet_control::{
+    operations::tokens::{Created, NewToken, list, revoke},
+    status::words::{self},
 };
-
-use anyhow::{Context, Result};
-use clap::{Args, Subcommand};
-use driftnet_node::Unconfirmed;
+use driftnet_host::warn;
 use driftnet_release::TrackName;
-use driftnet_shore::{Order, Role};
-use serde::{Deserialize, Serialize};
-use utoipa::{
-    ToSchema,
-    openapi::{ObjectBuilder, Type},
-};
+use driftnet_shore::Order;
 
-use super::{ClientArgs, Format, status::Marked, terminal::shown, warn};
-use crate::{api::TokenSecret, control::Client};
+use super::{ClientArgs, Format};
 
 #[derive(Subcommand)]
 pub enum Token {
@@ -38,54 +31,6 @@ pub enum Token {
     },
     /// After a restore, accept the suspended tokens again. First revoke any that was revoked after the backup
     Confirm(ClientArgs),
-}
-
-#[derive(Args, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct NewToken {
-    /// The name that the audit log will give, such as nightly-ci or ana
-    name: String,
-    /// `view` looks, `release` also publishes, stages and rolls back, and `admin` also manages tokens and keys
-    #[arg(long, value_name = "view|release|admin")]
-    #[schema(schema_with = role_schema)]
-    role: Role,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct Created {
-    name: String,
-    #[schema(schema_with = role_schema)]
-    role: Role,
-    /// The secret.
-    token: String,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct Tokens {
-    tokens: Vec<Listed>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct Listed {
-    name: String,
-    #[schema(schema_with = role_schema)]
-    role: Role,
-    made_unix_s: u64,
-    made_by: Option<String>,
-    /// Shore was restored, and refuses the token until `driftnet token confirm`.
-    suspended: bool,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct Revoked {
-    revoked: String,
-    /// The shores that have not said that they heard of it. They may honour the token until they do.
-    out_of_touch: Vec<String>,
-}
-
-fn role_schema() -> ObjectBuilder {
-    let roles = [Role::View, Role::Release, Role::Admin].map(|role| role.to_string());
-    ObjectBuilder::new().schema_type(Type::String).enum_values(Some(roles))
 }
 
 impl Token {
@@ -118,59 +63,11 @@ impl Token {
                     warn(format_args!(
                         "Warning: the token may still work at these shores, which have not said that they heard of this: {}. \
                          Revoke it there too.",
-                        super::list(&revoked.out_of_touch)
+                        words::list(&revoked.out_of_touch)
                     ));
                 }
                 format.tell(&revoked, format_args!("Revoked the token {}.", revoked.revoked))
             }
         }
-    }
-}
-
-impl NewToken {
-    /// The secret is drawn here, and only its hash goes into the order. A token that some place lacks works, so it comes
-    /// with that error.
-    pub fn create(self, shore: &Client) -> Result<(Created, Result<()>)> {
-        let (Self { name, role }, shore) = (self, shore.on_track(TrackName::DEFAULT));
-        let token = TokenSecret::random(shore.about()?.pin.context(driftnet_shore::Refusal::NotShore)?);
-        match shore.order(Order::MakeToken { name: name.clone(), role, hash: token.hash() }) {
-            Err(error) if !error.is::<Unconfirmed>() => Err(error),
-            synced => Ok((Created { name, role, token: token.to_string() }, synced.map(drop))),
-        }
-    }
-}
-
-pub fn list(shore: &Client) -> Result<Marked<Tokens>> {
-    let status = shore.on_track(TrackName::DEFAULT).status()?;
-    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by, is_suspended, .. }| Listed {
-        name,
-        role,
-        made_unix_s,
-        made_by,
-        suspended: is_suspended,
-    };
-    Ok(Marked::by(&status, Tokens { tokens: shore.tokens()?.into_iter().map(listed).collect() }))
-}
-
-pub fn revoke(shore: &Client, name: String) -> Result<Revoked> {
-    let shores = shore.on_track(TrackName::DEFAULT).order(Order::RevokeToken(name.clone()))?.shores;
-    let unheard = shores.into_iter().filter(|it| !it.is_here && !it.has_revoked.contains(&name));
-    Ok(Revoked { out_of_touch: unheard.map(|it| it.name).collect(), revoked: name })
-}
-
-impl fmt::Display for Tokens {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Some(width) = self.tokens.iter().map(|token| token.name.chars().count().max(4)).max() else {
-            return write!(f, "There are no tokens. `driftnet token create` makes one.");
-        };
-        write!(f, "{:width$}  ROLE     MADE                  BY", "NAME")?;
-        self.tokens.iter().try_for_each(|Listed { name, role, made_unix_s, made_by, suspended }| {
-            let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*made_unix_s));
-            let (by, mark) = (
-                shown(made_by.as_deref().unwrap_or_default()),
-                if *suspended { "  (suspended)" } else { "" },
-            );
-            write!(f, "\n{name:width$}  {role:7}  {made}  {by}{mark}")
-        })
     }
 }

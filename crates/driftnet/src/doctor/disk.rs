@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use driftnet_host::timed;
 use driftnet_node::{Ledger, Ledgers, Retention};
 use driftnet_release::{BoatId, Part};
 use driftnet_store::{AUDIT, CHUNKS, RECORDS, SECOND_DELTAS, VERSIONS};
@@ -17,7 +18,6 @@ use rustix::{
 };
 
 use super::{Findings, Grade};
-use crate::timed;
 
 /// Until there is a release to go by, a delta is taken to be this part of its model: Kestrel's are 45 MB of 600.
 const USUAL_DELTA: f64 = 45.0 / 600.0;

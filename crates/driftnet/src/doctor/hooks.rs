@@ -2,14 +2,13 @@
 //!
 //! `activate` and `stop` would interrupt the detector, so they are only read. `check` and `health` are run as well.
 
+use driftnet_daemon::{
+    health_output::HealthOutput, shell::why_unrunnable, station::detector::try_on_current,
+};
+use driftnet_host::config::{Config, Detector};
 use driftnet_node::Hook;
 
-use super::{Findings, Grade, shell::why_unrunnable, timers};
-use crate::{
-    config::{Config, Detector},
-    daemon::detector::try_on_current,
-    health_output::HealthOutput,
-};
+use super::{Findings, Grade, timers};
 
 const HOOKS: [(Hook, &str); 5] = [
     (Hook::Check, "check"),

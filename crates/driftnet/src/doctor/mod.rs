@@ -4,9 +4,7 @@ mod disk;
 mod hooks;
 mod interface;
 mod radio;
-mod script;
 mod second;
-mod shell;
 mod speed;
 mod survey;
 mod timers;
@@ -14,25 +12,23 @@ mod timers;
 use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{Ledger, Ledgers, Radio, Retention};
-use driftnet_release::{Direct, Index, TrackName, printable, role};
-use driftnet_shore::Alert;
-use driftnet_store::ModelFiles;
-use serde::Serialize;
-
-pub use self::shell::why_unrunnable;
-use crate::{
+use driftnet_control::{Client, status::words};
+use driftnet_daemon::shell::why_unrunnable;
+use driftnet_host::{
     config::{self, Config},
-    control::Client,
-    daemon::udp::{listening_address, reaches_many},
     data::Data,
     identity::{self, Nameplate},
     last_config,
     lock::Taken,
     overlay::Overlay,
     own_tracks,
-    status::words,
+    radio_socket::{listening_address, reaches_many},
 };
+use driftnet_node::{Ledger, Ledgers, Radio, Retention};
+use driftnet_release::{Direct, Index, TrackName, printable, role};
+use driftnet_shore::Alert;
+use driftnet_store::ModelFiles;
+use serde::Serialize;
 
 /// In bits a second: the least cap that held on every fleet that was tried. A crowd may exceed a lower cap.
 const LEAST_SURE_CAP: f64 = 400e3;
@@ -113,7 +109,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
             findings.add("notify", Grade::Problem, format!("`command` cannot be run: {why}"));
         }
         if let Some(api) = &config.api {
-            findings.check("api", crate::api::certificate::check(&config, api));
+            findings.check("api", driftnet_control::certificate::check(&config, api));
         }
     }
     if with_radio {
@@ -213,7 +209,7 @@ fn records(config: &Config) -> Result<Ledgers> {
 fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
     let folder = &config.identity;
     identity::check(folder, plate.number, ledger.trust())?;
-    crate::daemon::backhaul::check(config, plate.number)?;
+    driftnet_host::backhaul::check(config, plate.number)?;
     ensure!(
         identity::read_keys::<role::Root>(folder).is_err()
             && identity::read_keys::<role::Release>(folder).is_err(),

@@ -1,6 +1,12 @@
 //! Judges the radio by what a [`Survey`] found: whom it reaches, with what loss, how fast, and whether it floods.
 
 use anyhow::{Result, bail, ensure};
+use driftnet_host::{
+    config::{self, Config},
+    identity,
+    probe::ProbeKey,
+    radio_socket::listening_address,
+};
 use driftnet_node::wire::MAX_DATAGRAM;
 use driftnet_release::BoatId;
 
@@ -8,12 +14,6 @@ use super::{
     Findings, Grade,
     interface::Interface,
     survey::{RadioPath, Survey, TRAIN},
-};
-use crate::{
-    config::{self, Config},
-    daemon::udp::listening_address,
-    identity,
-    probe::ProbeKey,
 };
 
 /// A high loss, in percent. The promised times allow for 20, and a train at that loss shows more than this once in a

@@ -3,11 +3,11 @@
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use driftnet_host::{config::Config, timed};
 use driftnet_release::Trust;
 use driftnet_store::{RealDisk, Remembered, check_format};
 
 use super::{Findings, Grade};
-use crate::{config::Config, timed};
 
 pub fn examine(config: &Config, trust: &Trust, findings: &mut Findings) {
     let (second, trust) = (config.second.clone(), trust.clone());

@@ -9,12 +9,12 @@ use std::{
 };
 
 use bytesize::ByteSize;
+use driftnet_host::config::Config;
 use driftnet_node::{LOADED_BY, Ledger};
 use driftnet_release::ModelSource;
 use driftnet_store::ModelFiles;
 
 use super::{Findings, Grade, timers};
-use crate::config::Config;
 
 const PROMISED_S: f64 = 30.0;
 /// A load that has not ended by then is broken off, to leave `stop` its time.

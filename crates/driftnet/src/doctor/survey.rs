@@ -9,15 +9,16 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use driftnet_daemon::station::udp::Routes;
+use driftnet_host::{
+    config,
+    probe::{GROUPS, Kind, Notes, Probe, ProbeKey},
+    radio_socket::bind,
+};
 use driftnet_node::{RadioKind, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 
 use super::timers;
-use crate::{
-    config,
-    daemon::{bind, udp::Routes},
-    probe::{GROUPS, Kind, Notes, Probe, ProbeKey},
-};
 
 /// How many probes are sent back to back. They must fit in a radio's queue of 64.
 pub const TRAIN: u8 = 40;

@@ -27,7 +27,7 @@ struct Pattern {
 const PATTERNS: [Pattern; 8] = [
     Pattern {
         name: "a token for shore's API",
-        mark: crate::api::TokenSecret::PREFIX,
+        mark: driftnet_control::api::TokenSecret::PREFIX,
         confirm: is_hex_secret,
     },
     Pattern { name: "a Driftnet key", mark: "driftnet-", confirm: is_driftnet_key },

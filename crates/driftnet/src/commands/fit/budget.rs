@@ -4,10 +4,11 @@ use std::{str::FromStr, time::Duration};
 
 use anyhow::{Error, Result, anyhow, bail};
 use bytesize::ByteSize;
+use driftnet_host::quantities;
 use driftnet_node::Radio;
 use driftnet_shore::forecast::{PastDelivery, before_publishing};
 
-use crate::{commands::quantities, forecast::seconds_to_allow};
+use crate::forecast::seconds_to_allow;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Budget {

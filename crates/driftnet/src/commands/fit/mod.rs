@@ -12,7 +12,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use driftnet_control::operations::{NOT_SHORE, proof::caught_up};
 use driftnet_fit::{FitError, Outcome};
+use driftnet_host::warn;
 use driftnet_node::Ledger;
 use driftnet_release::{Direct, Index, Model, ModelSource, Release, Version};
 use driftnet_shore::forecast::PastDelivery;
@@ -25,10 +27,8 @@ use super::{
     base::from_shore,
     model_parts::Parts,
     new_model::NewModel,
-    restored::caught_up,
     terminal::{bar, busy},
 };
-use crate::warn;
 
 #[derive(Args)]
 pub struct Fit {
@@ -91,7 +91,7 @@ impl Fit {
         const ELSEWHERE: &str =
             "cannot get the fleet's model from shore; to fit with no station, add --base-model";
         let shore = self.station.client().context(ELSEWHERE)?;
-        let fleet = caught_up(&shore).context(ELSEWHERE)?.fleet.context(super::station::NOT_SHORE)?;
+        let fleet = caught_up(&shore).context(ELSEWHERE)?.fleet.context(NOT_SHORE)?;
         let ledger = shore.outline()?;
         let base = self.base.map_or(Ok(ledger.newest_live()), |base| ledger.live_release(Version(base)))?;
         let (files, _download) = from_shore(&shore, base)?;

@@ -3,8 +3,7 @@
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-
-use crate::files::{self, DraftFolder};
+use driftnet_host::files::{self, DraftFolder};
 
 pub struct Output {
     path: PathBuf,

@@ -3,11 +3,10 @@
 use std::fmt;
 
 use bytesize::ByteSize;
+use driftnet_control::status::words::shown;
 use driftnet_fit::{Kept, Moved, Outcome, Reason};
 use driftnet_release::Version;
 use serde::Serialize;
-
-use crate::commands::terminal::shown;
 
 /// The text lists this many tensors, and `--json` lists them all.
 const TENSORS_SHOWN: usize = 5;

@@ -1,0 +1,143 @@
+//! What the protocol loop does for the operator. Anything that changes the fleet is confirmed only by the node,
+//! once it is synced.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_control::{About, Reply, Traffic, api::Access};
+use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
+use driftnet_release::{Record, TrackName, Verified};
+use driftnet_shore::{Patience, Station};
+
+use super::server::{ReplySender, VerifiedCall, VerifiedRequest};
+
+pub struct Operator {
+    name: String,
+    access: Access,
+    /// At most one for each of the server's threads, with the track to show in the reply, if it is to an order.
+    waiting: BTreeMap<Ticket, (ReplySender, Option<TrackName>)>,
+    questions: Vec<Question>,
+}
+
+/// A request for the status, which waits for proof that the status is current.
+struct Question {
+    track: TrackName,
+    asked_at: Time,
+    patience: Patience,
+    answer: ReplySender,
+}
+
+impl Operator {
+    pub fn new(name: String, access: Access) -> Self {
+        Self { name, access, waiting: BTreeMap::new(), questions: Vec::new() }
+    }
+
+    /// Call at each turn of the loop, since another shore may have made or revoked a token.
+    pub fn share_tokens(&self, node: &Station) {
+        node.tokens().into_iter().for_each(|tokens| self.access.update(tokens, node.takes_tokens()));
+        self.access.set_awaited_witnesses(node.awaited_witnesses());
+    }
+
+    pub fn serve(
+        &mut self,
+        VerifiedCall { track, request, answer }: VerifiedCall,
+        node: &mut Station,
+        now: Time,
+    ) {
+        let ledgers = node.ledgers();
+        if let Err(unknown) = ledgers.of(track) {
+            return answer.send(Reply::Refused(unknown.to_string()));
+        }
+        let (ticket, to_show) = match request {
+            VerifiedRequest::About(about) => {
+                return answer
+                    .send(Reply::About(About { is_fit_for_orders: node.is_fit_for_orders(now), ..about }));
+            }
+            VerifiedRequest::Status(patience) => {
+                node.begin_question(now);
+                return self.questions.push(Question { track, asked_at: now, patience, answer });
+            }
+            VerifiedRequest::Records => return answer.send(records(ledgers, ledgers.records())),
+            VerifiedRequest::Outline => return answer.send(records(ledgers, ledgers.outline())),
+            VerifiedRequest::RootsRecords => {
+                return answer.send(records(ledgers, ledgers.main().roots_records()));
+            }
+            VerifiedRequest::Hold(lease, began_on) => {
+                let reply = hold(node, now, track, lease);
+                node.hold_began_on(track).into_iter().for_each(|version| _ = began_on.send(version));
+                return answer.send(reply);
+            }
+            VerifiedRequest::ExpectMore => {
+                node.expect_more(now);
+                return answer.send(Reply::Done);
+            }
+            VerifiedRequest::Doubt(version) => {
+                node.doubt(track, version);
+                return answer.send(Reply::Done);
+            }
+            VerifiedRequest::FileList(lines) => {
+                return answer.send(Reply::FileList(node.merge_file_list(track, lines)));
+            }
+            VerifiedRequest::Order(order, caller) => {
+                (node.order_as(now, track, order, Some(caller)), Some(track))
+            }
+            VerifiedRequest::Submit(bundle, caller) => (node.submit_as(now, bundle, caller), None),
+            VerifiedRequest::SecondCopy(release) => match node.await_second_copy(release) {
+                Some(ticket) => (ticket, None),
+                None => return answer.send(Reply::Done),
+            },
+        };
+        self.waiting.insert(ticket, (answer, to_show));
+    }
+
+    /// Call at each turn of the loop.
+    pub fn answer_questions(&mut self, node: &mut Station, traffic: Traffic, now: Time) {
+        let due = self.questions.extract_if(.., |it| node.may_answer(now, it.asked_at, it.patience));
+        for Question { track, asked_at, answer, .. } in Vec::from_iter(due) {
+            // A rotation may have removed the track meanwhile.
+            answer.send(match node.ledgers().of(track) {
+                Err(unknown) => Reply::Refused(unknown.to_string()),
+                Ok(_) => {
+                    let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
+                    Reply::Status { name: self.name.clone(), status, traffic, fleet }
+                }
+            });
+        }
+    }
+
+    pub fn confirm(
+        &mut self,
+        ticket: Ticket,
+        result: Result<(), Unconfirmed>,
+        node: &mut Station,
+        now: Time,
+    ) {
+        if let Some((answer, to_show)) = self.waiting.remove(&ticket) {
+            self.share_tokens(node);
+            answer.send(result.map_or_else(Reply::from, |()| {
+                to_show.map_or(Reply::Done, |track| obeyed(node, now, track))
+            }));
+        }
+    }
+}
+
+fn obeyed(node: &mut Station, now: Time, track: TrackName) -> Reply {
+    Reply::Obeyed(node.fleet_on(now, track).expect("only shore obeys an order"))
+}
+
+fn records<'a>(ledgers: &Ledgers, records: impl IntoIterator<Item = &'a Verified<Record>>) -> Reply {
+    let records = records.into_iter().map(|record| record.bytes.clone()).collect();
+    Reply::Records { charter: ledgers.trust().bytes().clone(), records }
+}
+
+fn hold(node: &mut Station, now: Time, track: TrackName, lease: Duration) -> Reply {
+    if node.status().id.is_shore() {
+        let instead = "name the boats, give --only LABEL, run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
+        return Reply::Refused(format!("shore runs no model, so it has nothing to hold; {instead}"));
+    }
+    match node.hold(now, track, lease) {
+        Ok(()) => Reply::Done,
+        Err(version) => {
+            Reply::Refused(format!("version {version} is being activated; try again in a moment"))
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The protocol loop. It feeds the node datagrams, inputs and time, and carries out its outputs in order.
+//!
+//! The loop never waits for anything but the next of those. A frame costs it one `ppoll` and two `recvfrom`s at most.
+
+use std::{
+    net::SocketAddr,
+    sync::mpsc::Sender,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use driftnet_host::{own_tracks::kind_of, probe::Listener, replica::bookmark, unix_s, unsaved::Unsaved};
+use driftnet_node::{DetectorCall, Event, Frame, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_release::{BoatId, TrackName};
+use driftnet_shore::{self as shore, AuditAction, Verdict};
+
+use super::{
+    addresses::Addresses,
+    boat_logs::BoatLogs,
+    inbox::{Inbox, Input},
+    log, log_tail,
+    operator::Operator,
+    signers::Signers,
+    tracks::Tracks,
+    udp::Udp,
+    upgrade::{self, Handover, Upgrader},
+    watchdog::SystemdWatchdog,
+    workers::Workers,
+};
+
+/// One turn of the loop reads at most this many datagrams, so that neither slow reviews nor a flood can shut out the
+/// other.
+const DATAGRAMS_A_TURN: usize = 64;
+
+pub struct ProtocolLoop {
+    pub node: shore::Station,
+    pub id: BoatId,
+    pub clock: Clock,
+    pub udp: Udp,
+    pub backhaul: Option<driftnet_backhaul::Backhaul>,
+    pub addresses: Addresses,
+    pub workers: Workers,
+    pub tracks: Tracks,
+    pub upgrader: Upgrader,
+    /// Only under the launcher.
+    pub handover: Option<Handover>,
+    /// Only on a boat.
+    pub unsaved: Option<Unsaved>,
+    pub operator: Operator,
+    pub boat_logs: BoatLogs,
+    pub signers: Signers,
+    pub probes: Listener,
+    /// What the second place held at the start has yet to come.
+    pub awaits_second: bool,
+    /// At shore, until it has [begun to note](driftnet_host::replica::last_second::Note::follow) which second place it uses.
+    pub note_second: Option<Sender<()>>,
+    /// Only at shore.
+    pub bookmark: Option<bookmark::Keeper>,
+}
+
+impl ProtocolLoop {
+    /// Returns when a signal has asked it to, and the node has nothing left that it must finish.
+    pub fn run(mut self, inbox: &Inbox) -> Result<()> {
+        let mut watchdog = SystemdWatchdog::ready();
+        self.upgrader.tell_of_returns(&self.node, &mut self.tracks);
+        self.carry_out();
+        while !self.node.may_end() {
+            watchdog.feed();
+            self.operator.share_tokens(&self.node);
+            self.bookmark.iter_mut().for_each(|keeper| keeper.follow(&self.node));
+            if let Some(begin) =
+                self.note_second.take_if(|_| !self.awaits_second && self.node.has_saved_all())
+            {
+                begin.send(()).expect("its thread waits for this");
+            }
+            let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
+            let ready = inbox.sleep(self.udp.socket(), timeout)?;
+            self.node.set_wall_clock(self.clock.now(), unix_s());
+            if ready.datagram {
+                self.receive_waiting();
+            }
+            for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
+                self.handle_input(input);
+                self.carry_out();
+            }
+            let now = self.clock.now();
+            if now >= self.node.poll_timeout() {
+                self.node.handle_timeout(now);
+                self.carry_out();
+            }
+            self.operator.answer_questions(&mut self.node, self.udp.traffic, self.clock.now());
+        }
+        self.bookmark.into_iter().for_each(|keeper| keeper.finish(&self.node));
+        self.tracks.finish();
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let (now, node) = (self.clock.now(), &mut self.node);
+        match input {
+            Input::Backhaul(input) => node.handle_backhaul(now, input),
+            Input::Done(done) => node.handle_done(now, done),
+            Input::Detector(exit) => {
+                let is_excused = self.upgrader.note_exit(now, node, &exit);
+                self.tracks.of(exit.call.track).finish_command(now, node, exit, is_excused)
+            }
+            Input::DetectorInDoubt(track) => node.doubt_detector(track),
+            Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
+            Input::HeldFor(track, hold) => node.resume_hold(track, hold),
+            Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
+            Input::Operator(call) => self.operator.serve(call, node, now),
+            Input::Position(fix) => node.handle_position(now, Some(fix)),
+            Input::Remembered(late) => {
+                self.awaits_second = false;
+                node.handle_remembered(now, *late)
+            }
+            Input::Signature(request, answer) => node.handle_signature(now, request, answer),
+            Input::StopOwedFor(track, spent) => node.resume_suspicion(track, spent),
+            Input::Stop => self.upgrader.end(now, node),
+        }
+    }
+
+    fn receive_waiting(&mut self) {
+        let mut buffer = [0; MAX_DATAGRAM];
+        for _ in 0..DATAGRAMS_A_TURN {
+            let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
+            self.receive(datagram, from);
+        }
+    }
+
+    fn receive(&mut self, datagram: &[u8], from: SocketAddr) {
+        if let Some(probe) = self.probes.key.open(datagram) {
+            let answer = self.probes.handle(self.clock.now(), probe);
+            return answer.into_iter().for_each(|answer| self.udp.answer_probe(from, &answer));
+        }
+        match Frame::open(self.node.keyring(), datagram) {
+            Ok(frame) if frame.sender == self.id && self.udp.is_echo(datagram) => {}
+            Ok(frame) => {
+                self.addresses.learn(self.clock.now(), frame.sender, frame.generation, from, datagram);
+                self.node.handle_frame(self.clock.now(), &frame);
+                self.carry_out();
+            }
+            Err(error) => {
+                self.udp.traffic.rejected += 1;
+                tracing::debug!(%from, %error, "dropped a datagram");
+            }
+        }
+    }
+
+    fn start_command(&mut self, call: DetectorCall) {
+        let (now, node) = (self.clock.now(), &mut self.node);
+        if kind_of(call.track).is_some() {
+            self.upgrader.start_command(now, node, &mut self.tracks, call);
+        } else {
+            self.tracks.of(call.track).start_command(now, node, self.handover.as_mut(), call);
+        }
+    }
+
+    fn carry_out(&mut self) {
+        self.unsaved.iter_mut().for_each(|unsaved| unsaved.follow(&self.node));
+        while let Some(output) = self.node.poll_output() {
+            self.observe(&output);
+            self.perform(output);
+        }
+        if let Some(backhaul) = &self.backhaul {
+            std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
+        }
+        self.boat_logs.serve(&mut self.node);
+        while let Some(request) = self.node.poll_signing_request() {
+            if let Err(why) = self.signers.ask(request) {
+                self.node.handle_signature(self.clock.now(), request, Err(why));
+            }
+        }
+        self.handover.iter_mut().for_each(|handover| handover.follow(&self.node));
+        self.tracks.follow(&mut self.node);
+        self.node.verifications_in_the_way().for_each(|track| self.workers.give_up_verifying(track));
+        self.workers.set_reverting(self.node.is_reverting());
+    }
+
+    /// Tells the parts of the daemon that follow what the node does.
+    fn observe(&mut self, output: &Output<shore::Event>) {
+        if let Output::Event(track, shore::Event::Node(event)) = output {
+            self.observe_event(*track, event);
+        }
+        self.handover.iter_mut().for_each(|handover| handover.observe(output));
+    }
+
+    fn observe_event(&mut self, track: TrackName, event: &Event) {
+        match event {
+            Event::DiskError { error } => self.tracks.note_disk_error(error),
+            Event::Activated { .. } => self.tracks.of(track).stop_deadline.end(),
+            Event::HeardRollback { .. } => self.upgrader.note_rollback(self.clock.now()),
+            Event::HeardLogRequest => self.node.send_log(&log_tail::read()),
+            _ => {}
+        }
+    }
+
+    fn perform(&mut self, output: Output<shore::Event>) {
+        match output {
+            Output::Send { to, datagram } => {
+                let now = self.clock.now();
+                let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
+                let datagram = datagram.seal();
+                self.udp.send(address, &datagram);
+                if to.is_some() && address.is_none() {
+                    self.node.note_sent_to_everyone(now, datagram.len(), self.udp.addresses());
+                }
+            }
+            Output::Job(job) => self.workers.run(job),
+            Output::Detector(call) => self.start_command(call),
+            Output::Sample(call) if kind_of(call.track).is_some() => {
+                upgrade::sample(self.clock.now(), &mut self.node, call.track)
+            }
+            // An older config's `health` may no longer work.
+            Output::Sample(call) if self.upgrader.is_looking_back() => {
+                self.node.handle_no_sample(self.clock.now(), call.track)
+            }
+            Output::Sample(call) => {
+                self.tracks.of(call.track).start_sample(self.clock.now(), &mut self.node, call)
+            }
+            Output::AbortDetector(track) if kind_of(track).is_some() => {
+                self.upgrader.abort(&mut self.node, track)
+            }
+            Output::AbortDetector(track) => self.tracks.of(track).detector.abort(),
+            Output::Submitted { ticket, result } => {
+                self.operator.confirm(ticket, result, &mut self.node, self.clock.now())
+            }
+            Output::Event(track, event) if needs_operator(&event) => log::alert(track, &event),
+            Output::Event(track, event) => log::event(track, &event),
+        }
+    }
+}
+
+fn needs_operator(event: &shore::Event) -> bool {
+    match event {
+        shore::Event::Audit { entry } => match &entry.action {
+            AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
+            action => matches!(action, AuditAction::Alerted(_)),
+        },
+        shore::Event::Node(event) => matches!(
+            event,
+            Event::NothingToRun { .. }
+                | Event::StopFailed { .. }
+                | Event::SecondPlaceFailed { .. }
+                | Event::SlowerThanRate { .. }
+        ),
+        event => matches!(event, shore::Event::CannotSign { .. }),
+    }
+}
+
+/// Monotonic: setting the wall clock changes nothing but the log's timestamps.
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn now(&self) -> Time {
+        Time(0) + self.0.elapsed()
+    }
+
+    fn until(&self, time: Time) -> Duration {
+        time - self.now()
+    }
+}

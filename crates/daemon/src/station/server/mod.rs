@@ -1,0 +1,240 @@
+//! The station's end of the control socket. Reading and verifying a request happen here, off the protocol loop.
+//!
+//! Each command has a thread for as long as it stays connected, and no longer. So however many wait for a disk that
+//! hangs, or have given up on it, a rollback is read at once.
+
+mod downloads;
+mod uploads;
+
+use std::{
+    io,
+    os::unix::net::{UnixListener, UnixStream},
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftnet_control::{About, Reply, Request, Unanswered, Who, api::Access, operations::backup, wire};
+use driftnet_host::{
+    config::Config,
+    file_list,
+    sockets::{self, Sockets},
+    timed,
+};
+use driftnet_node::{BundlePart, CrewsHold};
+use driftnet_release::{ReleaseId, TrackName, Version};
+use driftnet_shore::{Caller, Order, Patience, Role};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::{
+    boat_logs::BoatLogs,
+    inbox::{Input, Post},
+    lease, spawn_thread, timers,
+};
+use crate::{
+    notify::{self, Route},
+    panics,
+};
+
+const NO_TOKENS: &str = "only shore has tokens, and it needs a moment after its start";
+
+/// A request that the protocol loop can believe.
+pub enum VerifiedRequest {
+    /// The loop fills in the fields that only the node knows.
+    About(About),
+    Status(Patience),
+    Records,
+    /// Only the records in the [outline](driftnet_node::Ledgers::outline).
+    Outline,
+    /// The amendments and the declarations.
+    RootsRecords,
+    Order(Order, Caller),
+    Submit(BundlePart, Caller),
+    /// Answered once the release would outlast the loss of this shore, if there are others.
+    SecondCopy(ReleaseId),
+    /// The loop sends back the version to save with the hold.
+    Hold(Duration, mpsc::Sender<Version>),
+    Doubt(Version),
+    /// The next part of a bundle is arriving.
+    ExpectMore,
+    FileList(file_list::Lines),
+}
+
+pub struct VerifiedCall {
+    pub track: TrackName,
+    pub request: VerifiedRequest,
+    pub answer: ReplySender,
+}
+
+/// Where the one reply to a call goes.
+pub struct ReplySender(mpsc::SyncSender<Reply>);
+
+impl ReplySender {
+    pub fn send(self, reply: Reply) {
+        // Never blocks, since there is room for the one reply.
+        let _ = self.0.send(reply);
+    }
+}
+
+/// The caller holds the lock on the data folder. `dashboard` is its address, if it is served. Returns where to keep
+/// the logs that boats send.
+pub fn open(
+    config: &Config,
+    about: About,
+    access: Access,
+    leases: lease::LeaseWriter,
+    dashboard: Option<String>,
+    is_shore: bool,
+    post: &Post,
+) -> io::Result<BoatLogs> {
+    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, is_shore)?);
+    let server = Arc::new(Server {
+        leases: Mutex::new(leases),
+        boat_logs: boat_logs.clone(),
+        config: config.clone(),
+        about,
+        access,
+        dashboard,
+        routes: Route::all(config),
+        post: post.clone(),
+    });
+    server.clone().listen(sockets.listen_without_disk()?)?;
+    if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
+        tracing::warn!(%error, "running without a control socket in the data folder");
+    }
+    Ok(boat_logs)
+}
+
+struct Server {
+    /// Locked, so that holds are noted in the order that they took effect.
+    leases: Mutex<lease::LeaseWriter>,
+    boat_logs: BoatLogs,
+    config: Config,
+    about: About,
+    access: Access,
+    dashboard: Option<String>,
+    routes: Vec<Route>,
+    post: Post,
+}
+
+impl Server {
+    fn listen(self: Arc<Self>, listener: UnixListener) -> io::Result<()> {
+        let accept = move || {
+            for stream in listener.incoming() {
+                if stream.and_then(|stream| self.clone().admit(stream)).is_err() {
+                    thread::sleep(timers::ACCEPT_RETRY);
+                }
+            }
+        };
+        spawn_thread("control", accept)
+    }
+
+    fn admit(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
+        if !sockets::may_command(&stream) {
+            return Ok(());
+        }
+        let stream = Arc::new(stream);
+        let answer = move || {
+            let reply = match panics::contain(|| self.serve(&stream)).unwrap_or_else(|it| Err(it.into())) {
+                Err(error) if error.is::<Unanswered>() => return,
+                Err(error) => {
+                    error.downcast().map_or_else(|error| Reply::Refused(format!("{error:#}")), Reply::Denied)
+                }
+                Ok(reply) => reply,
+            };
+            if let Err(error) = wire::send(&mut &*stream, &reply) {
+                tracing::debug!(%error, "a command left before its reply");
+            }
+        };
+        // With no thread to be had, commands take turns. A rollback must still get in.
+        if spawn_thread("command", answer.clone()).is_err() {
+            answer();
+        }
+        Ok(())
+    }
+
+    fn serve(&self, mut stream: &UnixStream) -> Result<Reply> {
+        stream.set_read_timeout(Some(timers::REQUEST_TIMEOUT))?;
+        stream.set_write_timeout(Some(timers::TRANSFER_TIMEOUT))?;
+        // Only shore has a certificate authority.
+        let receive = if self.about.pin.is_some() { wire::receive_at_shore } else { wire::receive };
+        let call: driftnet_control::Call = receive(&mut stream, wire::LARGEST_CALL)?;
+        // The protocol loop holds back orders and bundles itself, since it keeps those that are rollbacks.
+        if matches!(call.who, Who::Token(_))
+            && call.request.role() > Some(Role::View)
+            && !matches!(call.request, Request::Order(_) | Request::Submit)
+        {
+            self.access.permit(&call.who, call.request.role())?;
+            self.access.wait_for_witnesses()?;
+        }
+        let (caller, track) = (self.access.permit(&call.who, call.request.role())?, call.track);
+        let ask = |request| self.ask_about(track, stream, request);
+        match call.request {
+            Request::About => ask(VerifiedRequest::About(self.about.clone())),
+            Request::Status => ask(VerifiedRequest::Status(call.patience)),
+            Request::Records => ask(VerifiedRequest::Records),
+            Request::Outline => ask(VerifiedRequest::Outline),
+            Request::Order(order) => ask(VerifiedRequest::Order(order, caller)),
+            Request::Submit | Request::Amend => self.submit(stream, &call),
+            Request::Delta(id) => self.download(stream, &call, |out| self.write_delta(stream, id, out)),
+            Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
+            Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
+            Request::Tokens => self.access.tokens().map(Reply::Tokens).context(NO_TOKENS),
+            Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
+            Request::Hold(length) => self.hold(stream, track, length),
+            Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
+            Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
+            Request::FileList(lines) => ask(VerifiedRequest::FileList(self.merge_file_list(lines)?)),
+            Request::Dashboard => {
+                let link = self.dashboard.clone();
+                link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")
+            }
+        }
+    }
+
+    fn hold(&self, stream: &UnixStream, track: TrackName, length: Duration) -> Result<Reply> {
+        ensure!(
+            length <= timers::MAX_HOLD,
+            "a hold lasts 12 hours at most; take a shorter one, and renew it"
+        );
+        let leases = self.leases.lock().expect("a panic ends the daemon");
+        let (tell, began_on) = mpsc::channel();
+        self.ask_about(track, stream, VerifiedRequest::Hold(length, tell))?;
+        let saving = leases.save(track, CrewsHold { left: length, began_on: began_on.try_recv().ok() });
+        drop(leases);
+        Ok(saving.wait(timers::REQUEST_TIMEOUT).map_or_else(Reply::Unsynced, |()| Reply::Done))
+    }
+
+    fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
+        self.ask_about(TrackName::DEFAULT, stream, request)
+    }
+
+    fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
+        let (answer, reply) = mpsc::sync_channel(1);
+        self.post.send(Input::Operator(VerifiedCall { track, request, answer: ReplySender(answer) }));
+        match wait(stream, &reply)? {
+            Reply::Refused(reason) => Err(anyhow!(reason)),
+            reply => Ok(reply),
+        }
+    }
+}
+
+fn wait<T>(command: &UnixStream, answer: &Receiver<T>) -> Result<T> {
+    loop {
+        match answer.recv_timeout(timers::REPLY_POLL) {
+            Ok(answer) => return Ok(answer),
+            Err(RecvTimeoutError::Timeout) => ensure!(!has_left(command), "the command has left"),
+            Err(RecvTimeoutError::Disconnected) => bail!(Unanswered),
+        }
+    }
+}
+
+/// Whether the command has closed its socket. One that has only finished sending is still there.
+fn has_left(command: &UnixStream) -> bool {
+    let mut fds = [PollFd::new(command, PollFlags::empty())];
+    poll(&mut fds, Some(&Timespec::default())).is_ok() && fds[0].revents().contains(PollFlags::HUP)
+}

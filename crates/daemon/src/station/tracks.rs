@@ -1,0 +1,207 @@
+//! What the daemon keeps for each track: the threads that run its commands, and its notes on the disk.
+
+use std::{collections::BTreeMap, io};
+
+use driftnet_host::{config::Config, no_model};
+use driftnet_node::{Answer, DetectorCall, Hook, Node, Time};
+use driftnet_release::TrackName;
+
+use super::{
+    Role,
+    detector::{Exit, HookRunner},
+    detector_record::DetectorRecord,
+    diagnosis::{Symptom, Symptoms},
+    inbox::Post,
+    stop_deadline::StopDeadline,
+    upgrade::Handover,
+};
+use crate::supervisor::Failure;
+
+pub struct Tracks {
+    all: BTreeMap<TrackName, TrackThreads>,
+    setup: TrackSetup,
+}
+
+/// What is needed to start a track's threads.
+struct TrackSetup {
+    config: Config,
+    role: Role,
+    is_planned_start: bool,
+    station: String,
+    record: DetectorRecord,
+    post: Post,
+}
+
+pub struct TrackThreads {
+    pub detector: HookRunner,
+    record: DetectorRecord,
+    /// Runs the `health` command, which must never stand in a revert's way.
+    sampler: HookRunner,
+    /// The load of [no model](no_model), while `stop` runs in its place.
+    unloading: Option<Hook>,
+    symptoms: Symptoms,
+    pub stop_deadline: StopDeadline,
+}
+
+impl Tracks {
+    pub fn start(
+        config: &Config,
+        role: Role,
+        is_planned_start: bool,
+        station: &str,
+        known: &[TrackName],
+        record: DetectorRecord,
+        post: Post,
+    ) -> io::Result<Self> {
+        let (config, station) = (config.clone(), station.to_owned());
+        let setup = TrackSetup { config, role, is_planned_start, station, record, post };
+        let all = known.iter().map(|&track| Ok((track, setup.start(track)?))).collect::<io::Result<_>>()?;
+        Ok(Self { all, setup })
+    }
+
+    /// Starts the track's threads if it has been declared since the daemon started.
+    pub fn of(&mut self, track: TrackName) -> &mut TrackThreads {
+        let start = || self.setup.start(track).expect("a daemon that can start no thread must start again");
+        self.all.entry(track).or_insert_with(start)
+    }
+
+    /// The tracks share one disk.
+    pub fn note_disk_error(&self, error: &str) {
+        self.all.values().for_each(|track| track.symptoms.note(Symptom::DiskError(error.to_owned())));
+    }
+
+    /// Tells the node what the record of the detectors says, which a slow place may add to at any time, and notes the
+    /// node's deadlines.
+    pub fn follow(&mut self, node: &mut Node) {
+        node.ledgers().iter().for_each(|ledger| _ = self.of(ledger.track()));
+        self.setup.record.follow(node.ledgers().trust());
+        for (&track, threads) in &mut self.all {
+            if self.setup.record.has(track) {
+                node.mind(track);
+            }
+            threads.recall_commands(node, track);
+            threads.stop_deadline.follow(node, threads.detector.commands());
+        }
+    }
+
+    pub fn finish(self) {
+        self.all.into_values().for_each(|track| track.stop_deadline.finish());
+    }
+}
+
+impl TrackSetup {
+    fn start(&self, track: TrackName) -> io::Result<TrackThreads> {
+        let Self { station, record, post, .. } = self;
+        let config = &self.config.on_track(track);
+        Ok(TrackThreads {
+            stop_deadline: StopDeadline::start(config, station, post.clone())?,
+            symptoms: match self.role {
+                Role::Boat => Symptoms::start(config, self.is_planned_start, post.clone())?,
+                Role::Shore => Symptoms::default(),
+            },
+            unloading: None,
+            record: record.clone(),
+            detector: HookRunner::new(config, station, record, post.clone())?,
+            sampler: HookRunner::new(config, station, record, post.clone())?,
+        })
+    }
+}
+
+impl TrackThreads {
+    /// Whatever was confirmed under other commands is no proof.
+    fn recall_commands(&mut self, node: &mut Node, track: TrackName) {
+        let to_take_off = self.record.to_take_off(node, track);
+        if self.detector.commands().activate.is_none() {
+            to_take_off.iter().flatten().for_each(|release| node.add_to_detector(release));
+        }
+        if self.detector.recall_commands(to_take_off.is_some()) {
+            node.doubt_detector(track);
+            self.symptoms
+                .note(Symptom::Commands { has_activate: self.detector.commands().activate.is_some() });
+        }
+    }
+
+    pub fn start_command(
+        &mut self,
+        now: Time,
+        node: &mut Node,
+        handover: Option<&mut Handover>,
+        call: DetectorCall,
+    ) {
+        self.recall_commands(node, call.track);
+        let unloads = call.hook.loads()
+            && self.detector.commands().activate.is_some()
+            && no_model::is_meant_by(node, call.track, call.version);
+        self.unloading = unloads.then_some(call.hook);
+        let hook = if unloads { Hook::Stop } else { call.hook };
+        if let Some(handover) = handover
+            && handover.skips(&call, self.detector.commands())
+        {
+            let track = call.track;
+            if !unloads {
+                self.detector.take_charge();
+            }
+            self.record.note_loaded(track, self.detector.commands());
+            self.answer(now, node, call, None);
+            node.resume_silence(track, handover.silence(track));
+        } else if let Some(answer) = self.detector.start(DetectorCall { hook, ..call.clone() }) {
+            node.handle_detector(now, call.track, call.hook, answer);
+            let failure = (answer != Answer::Passed)
+                .then(|| "it is not set, or could not be started".to_owned().into());
+            self.note(call, failure);
+        }
+    }
+
+    /// Answers a call for which no command was run.
+    pub fn answer(&self, now: Time, node: &mut Node, call: DetectorCall, failure: Option<Failure>) {
+        node.handle_detector(
+            now,
+            call.track,
+            call.hook,
+            failure.as_ref().map_or(Answer::Passed, Failure::answer),
+        );
+        self.note(call, failure);
+    }
+
+    /// Has the boat's reports tell of the failure, or stop telling of an earlier one.
+    pub fn note(&self, call: DetectorCall, failure: Option<Failure>) {
+        self.symptoms.note(Symptom::Ended(call, failure));
+    }
+
+    pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
+        if no_model::is_meant_by(node, call.track, call.version) {
+            node.handle_no_sample(now, call.track);
+        } else if self.sampler.start(call.clone()).is_some() {
+            node.handle_unrunnable_sample(now, call.track);
+            let failure = "it could not be started".to_owned().into();
+            self.note(call, Some(failure));
+        }
+    }
+
+    /// A sample that `is_excused` says nothing of the model.
+    pub fn finish_command(&mut self, now: Time, node: &mut Node, exit: Exit, is_excused: bool) {
+        let call = exit.call.clone();
+        let failure = if call.hook == Hook::Health {
+            let answer = self.sampler.finish(&exit);
+            let (metrics, failure) = exit.read_health(node.wanted_metrics(call.track, call.version));
+            let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
+            match answer {
+                Some(Answer::DidNotRun) => node.handle_unrunnable_sample(now, call.track),
+                _ if is_excused && metrics.is_empty() => node.handle_unrunnable_sample(now, call.track),
+                _ if is_excused => node.handle_no_sample(now, call.track),
+                _ => node.handle_sample(now, call.track, &metrics),
+            }
+            failure
+        } else if let Some(answer) = self.detector.finish(&exit) {
+            let hook = self.unloading.unwrap_or(call.hook);
+            if hook.loads() && answer == Answer::Passed {
+                self.record.note_loaded(call.track, self.detector.commands());
+            }
+            node.handle_detector(now, call.track, hook, answer);
+            exit.result.err()
+        } else {
+            return;
+        };
+        self.note(call, failure);
+    }
+}

@@ -1,0 +1,195 @@
+//! The radio, as one UDP socket. Nothing here blocks, and no error ends a daemon that runs: to the
+//! protocol, a frame that could not be sent is one more lost frame.
+
+mod everyone;
+mod routes;
+
+use std::{
+    collections::VecDeque,
+    io,
+    net::{SocketAddr, SocketAddrV4, UdpSocket},
+    os::fd::{AsFd, BorrowedFd},
+    time::Instant,
+};
+
+use anyhow::Result;
+use driftnet_control::Traffic;
+use driftnet_host::{
+    config,
+    radio_socket::{bind, group, join},
+};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::SockRef;
+
+use self::everyone::Everyone;
+pub use self::routes::Routes;
+use super::timers;
+
+/// Fewer datagrams than this are sent between two readings of the socket.
+const MAX_ECHOES: usize = 256;
+
+pub struct Udp {
+    pub traffic: Traffic,
+    /// `None` until the radio could first be opened.
+    socket: Option<UdpSocket>,
+    radio: config::Radio,
+    everyone: Everyone,
+    routes: Routes,
+    /// The ends of the last datagrams sent, oldest first. A frame ends in its tag.
+    sent: VecDeque<[u8; 16]>,
+    failed: Option<Instant>,
+    /// When a datagram last came, or the multicast group was last joined.
+    quiet_since: Instant,
+}
+
+impl Udp {
+    pub fn open(radio: &config::Radio) -> Result<Self> {
+        Ok(Self::with(radio, Some(bind(radio, radio.bind)?)))
+    }
+
+    /// A boat with no radio must still load its model, revert, and hear its crew. Each frame to send tries again.
+    pub fn open_when_possible(radio: &config::Radio) -> Self {
+        Self::open(radio).unwrap_or_else(|error| {
+            tracing::error!(
+                event = "no_radio",
+                error = format!("{error:#}"),
+                "running without it until it appears"
+            );
+            Self::with(radio, None)
+        })
+    }
+
+    fn with(radio: &config::Radio, socket: Option<UdpSocket>) -> Self {
+        Self {
+            traffic: Traffic::default(),
+            socket,
+            radio: radio.clone(),
+            everyone: Everyone::new(radio.broadcast(), &radio.neighbours),
+            routes: Routes::new(radio),
+            sent: VecDeque::new(),
+            failed: None,
+            quiet_since: Instant::now(),
+        }
+    }
+
+    /// How many addresses a frame for everyone can go to.
+    pub fn addresses(&self) -> usize {
+        self.everyone.count()
+    }
+
+    pub fn socket(&self) -> Option<BorrowedFd<'_>> {
+        self.socket.as_ref().map(AsFd::as_fd)
+    }
+
+    /// A datagram longer than `buffer` is cut short, and so fails its MAC.
+    pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
+        match self.socket.as_ref()?.recv_from(buffer) {
+            Ok((len, from)) => {
+                self.quiet_since = Instant::now();
+                self.everyone.heard(self.quiet_since, from);
+                self.traffic.received += 1;
+                self.traffic.received_bytes += len as u64;
+                return Some((&buffer[..len], from));
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => self.recover(&error),
+        }
+        None
+    }
+
+    /// The kernel hands a broadcast back to its sender, once. Any other frame in our name has been on the air.
+    pub fn is_echo(&mut self, datagram: &[u8]) -> bool {
+        let place = self.sent.iter().position(|end| datagram.ends_with(end));
+        place.and_then(|at| self.sent.remove(at)).is_some()
+    }
+
+    /// Sends the datagram to one address, or to everyone.
+    pub fn send(&mut self, to: Option<SocketAddrV4>, datagram: &[u8]) {
+        if self.socket.is_none() {
+            self.socket = bind(&self.radio, self.radio.bind).ok();
+            self.socket.iter().for_each(|_| tracing::info!(event = "radio_opened"));
+        }
+        let Some(socket) = &self.socket else {
+            self.traffic.errors += 1;
+            return;
+        };
+        // A radio that returns under its old index has forgotten its groups, and no error tells of that.
+        if let Some(group) = group(&self.radio).filter(|_| self.quiet_since.elapsed() >= timers::RADIO_RETRY)
+        {
+            self.quiet_since = Instant::now();
+            self.traffic.errors += u64::from(join(&SockRef::from(socket), group).is_err());
+        }
+        let mut failure = None;
+        let mut send = |address| {
+            failure = self.routes.send(socket, datagram, address).err().or(failure.take());
+            self.traffic.sent += 1;
+            self.traffic.sent_bytes += datagram.len() as u64;
+        };
+        match to {
+            Some(address) => send(address),
+            None => self.everyone.for_each(Instant::now(), || is_half_empty(socket), send),
+        }
+        self.sent.extend(datagram.last_chunk());
+        if self.sent.len() > MAX_ECHOES {
+            self.sent.pop_front();
+        }
+        if let Some(error) = failure {
+            self.recover(&error);
+        }
+    }
+
+    pub fn answer_probe(&mut self, to: SocketAddr, datagram: &[u8]) {
+        if let (Some(socket), SocketAddr::V4(to)) = (&self.socket, to) {
+            // The doctor asks again.
+            let _ = self.routes.send(socket, datagram, to);
+        }
+    }
+
+    fn recover(&mut self, error: &io::Error) {
+        self.traffic.errors += 1;
+        if self.failed.is_some_and(|at| at.elapsed() < timers::RADIO_RETRY) {
+            return;
+        }
+        self.failed = Some(Instant::now());
+        if error.kind() == io::ErrorKind::WouldBlock || error.raw_os_error() == Some(libc::ENOBUFS) {
+            return tracing::warn!(
+                "frames are being lost because the send buffer is full; is the radio slower than `rate`?"
+            );
+        }
+        tracing::warn!(%error, "frames are being lost before the radio; is its interface up?");
+        // A radio that was unplugged returns as a new interface with the old name, which needs a new socket.
+        // While the interface is still the same, the old socket holds the port and this fails.
+        if let Ok(socket) = bind(&self.radio, self.radio.bind) {
+            self.socket = Some(socket);
+        }
+    }
+}
+
+/// Linux calls a UDP socket writable while over half of its send buffer is free.
+fn is_half_empty(socket: &UdpSocket) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_that_would_hear_no_broadcast_is_refused_unless_an_interface_is_named() {
+        let open = |to: &str| {
+            let radio =
+                format!("kind = 'channel'\nrate = '2Mbps'\nbind = '127.0.0.1:0'\nbroadcast = '{to}:7474'");
+            Udp::open(&toml::from_str(&radio).unwrap()).err().map(|error| error.to_string())
+        };
+        assert!(open("127.255.255.255").unwrap().contains("`interface`"));
+        assert_eq!(open("127.0.0.2"), None);
+    }
+
+    #[test]
+    fn only_the_first_copy_of_what_was_just_sent_is_an_echo() {
+        let radio = toml::from_str("kind = 'channel'\nrate = '2Mbps'\nbind = '127.0.0.1:0'").unwrap();
+        let mut udp = Udp::open(&radio).unwrap();
+        udp.send(None, &[1; 40]);
+        assert!(!udp.is_echo(&[2; 40]) && udp.is_echo(&[1; 40]) && !udp.is_echo(&[1; 40]));
+    }
+}
