@@ -28,7 +28,7 @@ pub use neighbours::{Neighbour, Neighbours, UNREACHABLE};
 pub use position::{Coordinates, EARTH_RADIUS, Position};
 pub use progress::{Progress, ProgressRule};
 pub use promises::Promises;
-pub use radio::{CAP_WINDOW, LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind};
+pub use radio::{CAP_WINDOW, LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind, RadioNumber};
 pub use recent::Recent;
 pub use slots::ControlSlots;
 pub use time::{Time, backoff, millis, seconds};

@@ -1,4 +1,4 @@
-//! The one table of boats in range, and the one count of hops to shore.
+//! The table of boats in range of one radio, and the count of hops to shore.
 //!
 //! A name enters the table with its first hello, and any control frame keeps it there. Nothing in it is signed. A revoked
 //! boat can still make up names under the founding key, so few are kept that have not been heard under the newest.
@@ -34,6 +34,9 @@ pub struct Neighbours {
     crowd: usize,
     /// Whether this boat reaches a shore by other means than the radio.
     has_uplink: bool,
+    /// The hops to shore by this radio's neighbours or an uplink, and by the station's other radios.
+    direct: u8,
+    elsewhere: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,8 +63,15 @@ impl Neighbour {
 
 impl Neighbours {
     pub fn new(own: BoatId) -> Self {
-        let mut neighbours =
-            Self { own, table: BoatMap::default(), hops: UNREACHABLE, crowd: 0, has_uplink: false };
+        let mut neighbours = Self {
+            own,
+            table: BoatMap::default(),
+            hops: UNREACHABLE,
+            crowd: 0,
+            has_uplink: false,
+            direct: UNREACHABLE,
+            elsewhere: UNREACHABLE,
+        };
         neighbours.count_hops();
         neighbours
     }
@@ -96,6 +106,16 @@ impl Neighbours {
     #[inline]
     pub fn hops(&self) -> u8 {
         self.hops
+    }
+
+    /// What that count would be if the station had no other radio.
+    pub fn direct_hops(&self) -> u8 {
+        self.direct
+    }
+
+    /// The station is so many hops from shore by another of its radios.
+    pub fn set_hops_elsewhere(&mut self, hops: u8) {
+        (self.elsewhere, self.hops) = (hops, self.direct.min(hops));
     }
 
     /// The neighbours that are nearer to shore than this station.
@@ -199,7 +219,7 @@ impl Neighbours {
     fn record_hops(&mut self, boat: BoatId, hops: u8) {
         if let Some(neighbour) = self.table.get_mut(boat).filter(|neighbour| neighbour.hops != hops) {
             let was = std::mem::replace(&mut neighbour.hops, hops);
-            if was.min(hops) < self.hops {
+            if was.min(hops) < self.direct {
                 self.count_hops();
             }
         }
@@ -219,7 +239,8 @@ impl Neighbours {
     fn count_hops(&mut self) {
         let ways = self.iter().map(|(_, neighbour)| neighbour.hops).chain(self.has_uplink.then_some(0));
         let nearest = ways.min().unwrap_or(UNREACHABLE);
-        self.hops = if self.own.is_shore() { 0 } else { UNREACHABLE.min(nearest + 1) };
+        self.direct = if self.own.is_shore() { 0 } else { UNREACHABLE.min(nearest + 1) };
+        self.hops = self.direct.min(self.elsewhere);
     }
 }
 

@@ -3,7 +3,7 @@
 //! A cap on airtime becomes figures here: a [`rest`](Radio::rest) after each frame, a schedule's [`duty`](Radio::duty), and
 //! [`stretched`](Radio::stretched) waits. Senders pace themselves by those, and need not ask whether there is a cap.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,50 @@ const SPARE: Duration = Duration::from_millis(500);
 const SPARE_FRAMES: u32 = 80;
 /// However slow the radio is, a schedule may use this much of the cap.
 const LEAST_FILL: f64 = 0.35;
+
+/// Which of a station's radios: 1 is `[radio]`, and 2 is `[radios.2]`. A number means the same radio on every station.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct RadioNumber(u8);
+
+impl RadioNumber {
+    pub const FIRST: Self = Self(1);
+    /// The most radios that a station can have.
+    pub const MOST: usize = 4;
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (1..=Self::MOST as u8).map(Self)
+    }
+
+    /// The number less one.
+    #[inline]
+    pub fn index(self) -> usize {
+        usize::from(self.0 - 1)
+    }
+}
+
+impl TryFrom<u8> for RadioNumber {
+    type Error = String;
+
+    fn try_from(number: u8) -> Result<Self, String> {
+        let known = Self::all().find(|it| it.0 == number);
+        known.ok_or_else(|| {
+            format!("there is no radio {number}: radios are numbered from 1 to {}", Self::MOST)
+        })
+    }
+}
+
+impl From<RadioNumber> for u8 {
+    fn from(number: RadioNumber) -> Self {
+        number.0
+    }
+}
+
+impl fmt::Display for RadioNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

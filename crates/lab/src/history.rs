@@ -105,6 +105,12 @@ pub enum Happening {
     RadioOff,
     #[serde(rename = "radio-on")]
     RadioOn,
+    /// A cut, a heal, a change of loss or a switch on one of several radios.
+    #[serde(rename = "one-radio")]
+    OneRadio {
+        radio: driftnet_node::RadioNumber,
+        change: Box<Happening>,
+    },
     Weather {
         by: f64,
         over: Span,

@@ -5,7 +5,7 @@
 //! - `timers`, `retention`, `cut`: how long a node waits, how much it keeps on its disk, and how large a chunk is.
 //! - `wire`: frames and messages.
 //! - `context`: the station's clock, name, dice and keys.
-//! - `air`: who is in range of a radio, and the way onto its air.
+//! - `air`: who is in range of each radio, and the way onto its air.
 //! - `output`: what a node asks of the world.
 //! - `ledger`, `saves`, `submissions`: the signed records, their way to the disk, and those that an operator hands in.
 //! - `chunks`: which chunks this boat holds and wants, and the symbols on their way in and out.
@@ -41,11 +41,13 @@ pub mod wire;
 
 pub use checkpoints::MOST_ECHOES;
 pub use cut::cut;
-pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time, backoff};
+pub use driftnet_base::{
+    Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, RadioNumber, Time, backoff,
+};
 pub use driftnet_transfer as transfer;
 pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};
-pub use node::{Node, ReleaseStatus, Settings, Status};
+pub use node::{Node, RadioSetup, RadioStatus, ReleaseStatus, Settings, Status};
 pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket, Unconfirmed};
 pub use reports::HEARTBEAT;
 pub use retention::Retention;

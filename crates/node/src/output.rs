@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
+use driftnet_base::RadioNumber;
 pub use driftnet_release::Hook;
 use driftnet_release::{BoatId, Record, Stage, TrackName, Verified, Version};
 use driftnet_store::{ChunkRef, Job, JobError};
@@ -171,8 +172,8 @@ pub enum Notice {
 /// `E` is for code that wraps a node and has events of its own.
 #[derive(Debug)]
 pub enum Output<E = Event> {
-    /// Seal the frame and send it, to one neighbour or to all in range.
-    Send { to: Option<BoatId>, datagram: Unsealed },
+    /// Seal the frame and send it on that radio, to one neighbour or to all in range.
+    Send { radio: RadioNumber, to: Option<BoatId>, datagram: Unsealed },
     /// Run the job on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
     Job(Job),
     /// Run the command, then call [`Node::handle_detector`](crate::Node::handle_detector). One at a time on each track.
@@ -192,7 +193,7 @@ pub enum Output<E = Event> {
 impl Output {
     pub fn map_event<E>(self, wrap: impl FnOnce(Event) -> E) -> Output<E> {
         match self {
-            Self::Send { to, datagram } => Output::Send { to, datagram },
+            Self::Send { radio, to, datagram } => Output::Send { radio, to, datagram },
             Self::Job(job) => Output::Job(job),
             Self::Detector(call) => Output::Detector(call),
             Self::AbortDetector(track) => Output::AbortDetector(track),

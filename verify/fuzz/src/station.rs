@@ -3,7 +3,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
-use driftnet_node::{wire::*, *};
+use driftnet_node::{RadioNumber, RadioSetup, wire::*, *};
 use driftnet_release::*;
 use driftnet_shore::{Credentials, Membership};
 use driftnet_store::*;
@@ -110,12 +110,11 @@ impl Station {
         contents: Contents,
     ) -> Self {
         let settings = Settings {
-            strategy: driftnet_node::transfer::Config::default().build(kind).unwrap(),
             id,
             key: KEYS[usize::from(id.0)].clone(),
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
-            radio: Radio { kind, bits_per_second: 2_000_000, share },
+            radios: vec![RadioSetup::new(RadioNumber::FIRST, Radio { kind, bits_per_second: 2_000_000, share }, &Default::default()).unwrap()],
             sample_every: Default::default(),
             retention: Retention::BOAT,
             seed: 1,
@@ -129,7 +128,7 @@ impl Station {
     pub fn hear(&mut self, sender: BoatId, body: Body) {
         self.node.handle_frame(
             self.now,
-            &Frame { sender, generation: Generation::FOUNDING, body, is_floor: false },
+            RadioNumber::FIRST, &Frame { radio: RadioNumber::FIRST, sender, generation: Generation::FOUNDING, body, is_floor: false },
         );
         self.carry_out();
     }

@@ -247,8 +247,11 @@ fn settings(
         frame_key,
         key,
         licence,
-        radio: config.radio.nominal(),
-        strategy: config.strategy()?,
+        radios: vec![driftnet_node::RadioSetup {
+            number: driftnet_node::RadioNumber::FIRST,
+            radio: config.radio.nominal(),
+            strategy: config.strategy()?,
+        }],
         sample_every: config
             .tracks
             .iter()

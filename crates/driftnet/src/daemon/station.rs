@@ -137,7 +137,7 @@ impl ProtocolLoop {
             Ok(frame) if frame.sender == self.id && self.udp.is_echo(datagram) => {}
             Ok(frame) => {
                 self.addresses.learn(self.clock.now(), frame.sender, frame.generation, from, datagram);
-                self.node.handle_frame(self.clock.now(), &frame);
+                self.node.handle_frame(self.clock.now(), driftnet_node::RadioNumber::FIRST, &frame);
                 self.carry_out();
             }
             Err(error) => {
@@ -197,13 +197,13 @@ impl ProtocolLoop {
 
     fn perform(&mut self, output: Output<shore::Event>) {
         match output {
-            Output::Send { to, datagram } => {
+            Output::Send { radio, to, datagram } => {
                 let now = self.clock.now();
                 let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
                 let datagram = datagram.seal();
                 self.udp.send(address, &datagram);
                 if to.is_some() && address.is_none() {
-                    self.node.note_sent_to_everyone(now, datagram.len(), self.udp.addresses());
+                    self.node.note_sent_to_everyone(now, radio, datagram.len(), self.udp.addresses());
                 }
             }
             Output::Job(job) => self.workers.run(job),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Director;
 use crate::{
-    radio::Medium,
+    radio::Media,
     scenario::{Station, Version},
 };
 
@@ -23,12 +23,12 @@ impl Company {
         self.0.entry(station).or_default().rollbacks.extend(known);
     }
 
-    pub fn changes(&mut self, director: &Director, medium: &Medium) -> Vec<(Station, Vec<Station>)> {
+    pub fn changes(&mut self, director: &Director, media: &Media) -> Vec<(Station, Vec<Station>)> {
         let mut changes = Vec::new();
         self.0.retain(|&station, Watch { rollbacks, in_range }| {
-            let (state, near) = (&director.knowledge.stations[station], medium.neighbours(station));
+            let (state, near) = (&director.knowledge.stations[station], media.neighbours(station));
             let has_lost = !rollbacks.is_subset(&director.rollbacks_at(station));
-            if has_lost && in_range.as_deref() != Some(near) {
+            if has_lost && in_range.as_deref() != Some(&near[..]) {
                 changes.push((station, in_range.insert(near.to_vec()).clone()));
             }
             has_lost || !state.life.is_up()

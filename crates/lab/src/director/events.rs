@@ -12,7 +12,10 @@ use super::{
 };
 use crate::{
     history::{Answer, Happening, Life, Mishap},
-    scenario::{Action, Boats, HoldBack, Publish, SHORE, Selector, Station, Trigger, Version, When},
+    radio::Media,
+    scenario::{
+        Action, Boats, HoldBack, Publish, RadioNumber, SHORE, Selector, Station, Trigger, Version, When,
+    },
     sickness::Sickness,
     units::{MILLISECOND, Micros, SECOND, Span},
 };
@@ -132,8 +135,10 @@ impl Director<'_> {
         let action = &self.scenario.events[index].action;
         let mut chosen = match (action.boats(), action) {
             (Some(boats), _) => self.select(index, boats, fleet),
-            (None, Action::Heal { .. }) => fleet
-                .with_medium(|medium| self.scenario.chart.stations().filter(|&s| medium.is_cut(s)).collect()),
+            (None, &Action::Heal { radio, .. }) => fleet.with_media(|media| {
+                let is_cut = |&station: &Station| media.of(radio).any(|medium| medium.is_cut(station));
+                self.scenario.chart.stations().filter(is_cut).collect()
+            }),
             (None, Action::HealBackhaul { .. }) => self.scenario.on_backhaul(),
             (None, _) => self.scenario.chart.boats().collect(),
         };
@@ -251,6 +256,10 @@ impl Director<'_> {
                 Happening::Skew { by }
             }
         };
+        let event = match action.radio().filter(|_| !self.scenario.radios.is_empty()) {
+            Some(radio) => Happening::OneRadio { radio, change: Box::new(event) },
+            None => event,
+        };
         self.inflict(now, &event, &chosen, fleet);
         Ok(())
     }
@@ -268,16 +277,7 @@ impl Director<'_> {
         stations: &[Station],
         fleet: &mut impl Fleet,
     ) {
-        fleet.with_medium(|medium| match *event {
-            Happening::Cut => medium.cut(stations),
-            Happening::Hostile { .. } => medium.stop_counting(stations),
-            Happening::Heal => medium.heal(stations),
-            Happening::Move { by, over } => medium.sail(stations, by, over.0),
-            Happening::Radio { loss } => medium.set_loss(stations, loss),
-            Happening::RadioOff => medium.switch(stations, false),
-            Happening::RadioOn => medium.switch(stations, true),
-            _ => {}
-        });
+        fleet.with_media(|media| change_the_air(media, None, event, stations));
         for &station in stations {
             let life = self.knowledge.stations[station].life;
             let (before, next) = (fleet.now(now), life.after(event));
@@ -345,6 +345,26 @@ impl Director<'_> {
             self.record(now, SHORE, Happening::Rollback { version, via });
         }
         Ok(())
+    }
+}
+
+/// Does what the event does to that radio, or else to each.
+fn change_the_air(media: &mut Media, radio: Option<RadioNumber>, event: &Happening, stations: &[Station]) {
+    match *event {
+        Happening::OneRadio { radio, ref change } => change_the_air(media, Some(radio), change, stations),
+        Happening::Move { by, over } => {
+            media.first().sail(stations, by, over.0);
+            media.follow_the_first();
+        }
+        _ => media.of(radio).for_each(|medium| match *event {
+            Happening::Cut => medium.cut(stations),
+            Happening::Hostile { .. } => medium.stop_counting(stations),
+            Happening::Heal => medium.heal(stations),
+            Happening::Radio { loss } => medium.set_loss(stations, loss),
+            Happening::RadioOff => medium.switch(stations, false),
+            Happening::RadioOn => medium.switch(stations, true),
+            _ => {}
+        }),
     }
 }
 

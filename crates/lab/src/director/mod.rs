@@ -30,8 +30,8 @@ use crate::{
     history::{Answer, Happening, Life, Line, of_track},
     misbehaviour::Misbehaviour,
     model::Model,
-    radio::Medium,
-    report::{Ending, Report},
+    radio::Media,
+    report::{Ending, RadioFigures, Report},
     scenario::{SHORE, Scenario, Station, Version},
     seed::{Dice, dice},
     sickness::Sickness,
@@ -44,8 +44,8 @@ const REVIEW_EVERY: Micros = SECOND;
 /// The boats and the shore station, real or simulated. An error is the system's refusal to sign: the event
 /// is listed as unmet, and the run goes on.
 pub trait Fleet {
-    /// Lends the radio's medium, with its time brought up to the present.
-    fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T;
+    /// Lends the radios' media, with their time brought up to the present.
+    fn with_media<T>(&mut self, act: impl FnOnce(&mut Media) -> T) -> T;
 
     /// The present, during a step that began at `step`. A real fleet's commands take time.
     fn now(&self, step: Micros) -> Micros {
@@ -272,7 +272,7 @@ impl<'a> Director<'a> {
 
     /// Does what is due. Returns when to call again at the latest, or `None` when the run is over.
     pub fn step(&mut self, now: Micros, fleet: &mut impl Fleet) -> Option<Micros> {
-        self.hops.get_or_insert_with(|| fleet.with_medium(|medium| medium.hops()));
+        self.hops.get_or_insert_with(|| fleet.with_media(|media| media.hops()));
         self.take_answers(fleet);
         let limit = self.scenario.warm_up.0 + self.scenario.limit.0;
         if self.fire_due(now.min(limit), fleet) || now >= self.next_review.min(limit) {
@@ -309,13 +309,11 @@ impl<'a> Director<'a> {
         self.history.sort_by(|a, b| a.t.total_cmp(&b.t));
         let last_event = self.events.iter().filter_map(|event| event.fired).max();
         let name = |boat| self.scenario.chart.name(boat).to_owned();
-        let drowned = fleet.with_medium(|medium| medium.drowned()).into_iter();
+        let drowned = fleet.with_media(|media| media.first().drowned()).into_iter();
         let ending = Ending {
             hops: self.hops.unwrap_or(0),
-            air: fleet.with_medium(|medium| medium.air_use(self.scenario.total_delta())),
-            other_traffic: fleet
-                .with_medium(|medium| medium.other_traffic())
-                .map(|it| it.figures(self.scenario)),
+            air: fleet.with_media(|media| media.air_use(self.scenario.total_delta())),
+            radios: fleet.with_media(|media| RadioFigures::of_each(self.scenario, media)),
             drowned: drowned.map(name).collect(),
             out_of_reach: self.out_of_reach.iter().copied().map(name).collect(),
             settled_after: self
@@ -333,14 +331,14 @@ impl<'a> Director<'a> {
             knowledge.clear_old_deltas(|station| disks::deltas_on(&*disks[station]));
             knowledge.find_orphans(|station, version| fleet.lacks_manifest(station, version));
         }
-        let review = fleet.with_medium(|medium| {
+        let review = fleet.with_media(|media| {
             let mut review = Review { settled: true, ..Review::default() };
-            self.tracks().for_each(|track| settled::review(track, medium, &disks, &mut review));
-            medium.set_counting(review.delta_moving);
+            self.tracks().for_each(|track| settled::review(track, media, &disks, &mut review));
+            media.of(None).for_each(|it| it.set_counting(review.delta_moving));
             review
         });
         let mut company = std::mem::take(&mut self.company);
-        let changes = fleet.with_medium(|medium| company.changes(self, medium));
+        let changes = fleet.with_media(|media| company.changes(self, media));
         self.company = company;
         for (station, near) in changes {
             let stations = near.into_iter().map(|near| self.scenario.chart.name(near).to_owned()).collect();

@@ -38,13 +38,11 @@ impl Director<'_> {
             Selector::Group(group) => chart.group(group).collect(),
             Selector::Random(count) => up().sample(&mut self.dice, *count).copied().collect(),
             Selector::RandomPercent(percent) => {
-                // The product can land a hair above a whole number, and must not round up from there.
-                let count = (up().len() as f64 * percent / 100.0 - 1e-9).ceil();
-                self.resolve(index, &Selector::Random(count as usize), fleet)
+                self.resolve(index, &Selector::Random(Selector::percent_of(up().len(), *percent)), fleet)
             }
             Selector::Busiest(count) => {
                 let mut boats = up();
-                fleet.with_medium(|medium| boats.sort_by_key(|&boat| Reverse(medium.sent_by(boat))));
+                fleet.with_media(|media| boats.sort_by_key(|&boat| Reverse(media.sent_by(boat))));
                 boats.truncate(*count);
                 boats
             }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     history::Life,
-    radio::Medium,
+    radio::Media,
     scenario::{FACTORY, Station, Version},
 };
 
@@ -31,11 +31,10 @@ pub(super) struct Review {
 }
 
 /// Adds one track to the review.
-pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Disk>], review: &mut Review) {
+pub(super) fn review(knowledge: &Knowledge, media: &Media, disks: &[Arc<dyn Disk>], review: &mut Review) {
     let stations = knowledge.stations.iter().enumerate();
-    let talks: Vec<_> =
-        stations.map(|(at, state)| state.life == Life::Awake && !medium.is_deaf(at)).collect();
-    for island in islands(knowledge, medium, &talks) {
+    let talks: Vec<_> = stations.map(|(at, state)| state.life == Life::Awake && !media.is_deaf(at)).collect();
+    for island in islands(knowledge, media, &talks) {
         let pooled = pool(knowledge, &island);
         let built = LazyCell::new(|| models(knowledge, &island, disks));
         let can_reach = |version| {
@@ -68,7 +67,7 @@ pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Di
 }
 
 /// Every station that is up is on one island. One that is paused or deaf is alone on its own.
-fn islands(knowledge: &Knowledge, medium: &Medium, talks: &[bool]) -> Vec<Vec<Station>> {
+fn islands(knowledge: &Knowledge, media: &Media, talks: &[bool]) -> Vec<Vec<Station>> {
     let mut placed: Vec<_> = knowledge.stations.iter().map(|state| !state.life.is_up()).collect();
     let mut islands = Vec::new();
     for first in 0..placed.len() {
@@ -79,7 +78,8 @@ fn islands(knowledge: &Knowledge, medium: &Medium, talks: &[bool]) -> Vec<Vec<St
         while let Some(&station) = island.get(explored).filter(|&&station| talks[station]) {
             let sides = &knowledge.backhaul_sides;
             let linked = sides.keys().filter(|other| sides.get(other) == sides.get(&station));
-            let near = medium.neighbours(station).iter().chain(linked).copied();
+            let in_range = media.neighbours(station);
+            let near = in_range.iter().chain(linked).copied();
             island.extend(near.filter(|&near| talks[near] && !std::mem::replace(&mut placed[near], true)));
             explored += 1;
         }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_node::{
-    Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
+    Frame, Keyring, Position, Radio, RadioKind, RadioNumber, Settings, Time,
     wire::{Body, ChunkId, Message, Proof, Sealer, fits},
 };
 use driftnet_release::{BoatId, Secret, Symbol, role};
@@ -127,7 +127,7 @@ pub struct Attacker {
 
 impl Attacker {
     pub fn new(tactic: Tactic, tariff: Tariff, settings: Settings, contents: Contents, now: Time) -> Self {
-        let (id, radio, tricks) = (settings.id, settings.radio, Tricks::new(tactic, &settings));
+        let (id, radio, tricks) = (settings.id, settings.radios[0].radio, Tricks::new(tactic, &settings));
         let schemer = match tactic {
             Tactic::Scheme(scheme) => {
                 Some(Schemer::new(scheme, settings.id, dice(settings.seed, "schemer", 0), now))
@@ -156,7 +156,7 @@ impl Attacker {
     }
 
     pub fn hear(&mut self, now: Time, frame: &Frame) {
-        self.puppet.node.handle_frame(now, frame);
+        self.puppet.node.handle_frame(now, RadioNumber::FIRST, frame);
         self.tricks.hear(now, frame);
         if let Body::Messages(messages) = &frame.body {
             self.signs_its_talk |= messages.iter().any(|it| matches!(it, Message::Wary { .. }));

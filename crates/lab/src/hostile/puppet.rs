@@ -13,8 +13,10 @@ pub(super) struct Puppet {
 }
 
 impl Puppet {
-    pub fn new(settings: Settings, mut contents: Contents, holds_everything: bool, now: Time) -> Self {
+    pub fn new(mut settings: Settings, mut contents: Contents, holds_everything: bool, now: Time) -> Self {
         contents.deltas.clear();
+        // A captured boat attacks the first radio, and is silent on the others.
+        settings.radios.truncate(1);
         let settings = Settings { sample_every: Default::default(), ..settings };
         Self { node: Node::new(settings, contents, now), holds_everything }
     }
@@ -27,7 +29,7 @@ impl Puppet {
         let mut frames = Vec::new();
         while let Some(output) = self.node.poll_output() {
             match output {
-                Output::Send { to, datagram } => {
+                Output::Send { to, datagram, .. } => {
                     frames.extend(datagram.to_frame().map(|frame| (to, frame)));
                 }
                 Output::Job(job) => {

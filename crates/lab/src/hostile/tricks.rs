@@ -73,7 +73,7 @@ impl Tricks {
             id: settings.id,
             key: settings.key.clone(),
             licence: settings.licence.clone(),
-            radio: settings.radio.kind,
+            radio: settings.radios[0].radio.kind,
             dice: dice(settings.seed, "tricks", 0),
             neighbours: BTreeMap::new(),
             recent: VecDeque::new(),

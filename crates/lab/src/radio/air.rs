@@ -79,19 +79,21 @@ impl AirMeter {
         counted
     }
 
-    /// `links` has each link's bytes, and `copy` is the size of one copy.
-    pub fn read(&self, links: impl Iterator<Item = u64>, copy: u64) -> AirUse {
-        if copy == 0 || self.counted == 0 {
+    /// Reads the `meters` of some radios together. `links` has each link's bytes, and `copy` is the size of one copy.
+    pub fn read(meters: &[&Self], links: impl Iterator<Item = u64>, copy: u64) -> AirUse {
+        let counted: u64 = meters.iter().map(|it| it.counted).sum();
+        let control: u64 = meters.iter().map(|it| it.control).sum();
+        if copy == 0 || counted == 0 {
             return AirUse::default();
         }
         let copies = |bytes: u64| bytes as f64 / copy as f64;
         let in_use: Vec<u64> = links.filter(|&bytes| copies(bytes) >= IN_USE).collect();
-        let boats = self.left_out[1..].iter().filter(|&&left_out| !left_out).count().max(1);
+        let boats = meters[0].left_out[1..].iter().filter(|&&left_out| !left_out).count().max(1);
         AirUse {
             copies_per_link: copies(in_use.iter().sum()) / in_use.len().max(1) as f64,
             busiest_link: copies(in_use.iter().copied().max().unwrap_or(0)),
-            copies_sent_per_boat: copies(self.counted) / boats as f64,
-            control_share: self.control as f64 / self.counted as f64,
+            copies_sent_per_boat: copies(counted) / boats as f64,
+            control_share: control as f64 / counted as f64,
             busiest_share: None,
         }
     }

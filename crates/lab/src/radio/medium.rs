@@ -1,6 +1,10 @@
 //! What both kinds of radio share: the time, who hears whom, and what each link does to a frame.
 
-use std::{collections::BTreeMap, hint::black_box, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hint::black_box,
+    ops::Range,
+};
 
 use rand::{RngExt, SeedableRng};
 
@@ -22,11 +26,13 @@ use crate::{
 const ACKNOWLEDGEMENT_BYTES: usize = 14;
 
 pub struct Medium {
-    shores: Vec<Station>,
+    pub(super) shores: Vec<Station>,
     pub(super) settings: RadioSettings,
     pub(super) sea: Sea,
     /// How many times the stations have been placed, cut or healed.
     pub(super) placings: u64,
+    /// The first radio's `placings`, when this one last followed it.
+    followed: u64,
     /// For each station, in rising order, those in range.
     pub(super) hearers: Vec<Vec<Station>>,
     /// A copy of `hearers` in a quarter of the space, for the work on every frame.
@@ -39,7 +45,7 @@ pub struct Medium {
     parted: BTreeMap<(Station, Station), Link>,
     /// The mean loss of the frames that each station receives.
     loss: Vec<f64>,
-    meter: AirMeter,
+    pub(super) meter: AirMeter,
     /// Measuring occupancy slows a run, so it is done only when there is a cap to hold to.
     pub(super) occupancy: Option<Occupancy>,
     pub(super) others: Option<Box<OtherTraffic>>,
@@ -88,6 +94,7 @@ pub(super) enum Change {
     Heal(Vec<Station>),
     Switch(Vec<Station>, bool),
     Sail(Vec<Station>, Point, Micros),
+    Put(Vec<Point>),
     SetLoss(Vec<Station>, f64),
     SetCounting(bool),
     StopCounting(Vec<Station>),
@@ -99,8 +106,9 @@ impl Medium {
         let mut medium = Self {
             settings: scenario.radio.clone(),
             shores: scenario.chart.shores().collect(),
-            sea: Sea::new(&scenario.chart, scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
+            sea: Sea::new(scenario, dice(scenario.seed, "drift", 0)),
             placings: 0,
+            followed: 0,
             hearers: vec![Vec::new(); stations],
             short_hearers: vec![Box::default(); stations],
             sensers: Vec::new(),
@@ -143,6 +151,15 @@ impl Medium {
         self.apply(Change::Sail(stations.into(), by, over));
     }
 
+    /// Has a further radio's stations be where the first radio has them.
+    pub fn follow(&mut self, first: &Self) {
+        if std::mem::replace(&mut self.followed, first.placings) != first.placings
+            && self.points() != first.points()
+        {
+            self.apply(Change::Put(first.points().into()));
+        }
+    }
+
     /// Sets the mean loss of the frames that these stations receive.
     pub fn set_loss(&mut self, stations: &[Station], loss: f64) {
         self.apply(Change::SetLoss(stations.into(), loss));
@@ -155,6 +172,7 @@ impl Medium {
             Change::Heal(stations) => self.sea.heal(&stations),
             Change::Switch(stations, is_on) => self.sea.switch(&stations, is_on),
             Change::Sail(stations, by, over) => self.sea.sail(self.now, &stations, by, over),
+            Change::Put(points) => self.sea.put(points),
             Change::SetLoss(stations, loss) => return self.change_loss(&stations, loss),
             Change::SetCounting(counting) => return self.meter.counting = counting,
             Change::StopCounting(stations) => return self.leave_out(&stations),
@@ -194,18 +212,7 @@ impl Medium {
 
     /// Each station's hops from the nearest shore, if any can reach it.
     pub fn hop_counts(&self) -> Vec<Option<usize>> {
-        let mut counts = vec![None; self.hearers.len()];
-        let mut queue = std::collections::VecDeque::from_iter(self.shores.iter().map(|&shore| (shore, 0)));
-        self.shores.iter().for_each(|&shore| counts[shore] = Some(0));
-        while let Some((station, hops)) = queue.pop_front() {
-            for &next in &self.hearers[station] {
-                if counts[next].is_none() {
-                    counts[next] = Some(hops + 1);
-                    queue.push_back((next, hops + 1));
-                }
-            }
-        }
-        counts
+        hop_counts(&self.shores, self.hearers.len(), |station| &self.hearers[station])
     }
 
     /// The bytes that this station has put on the air since the run began.
@@ -242,9 +249,19 @@ impl Medium {
 
     /// What was counted, in copies of `copy` bytes.
     pub fn air_use(&self, copy: u64) -> AirUse {
-        let links = self.links.iter().flatten().chain(self.parted.values());
         let busiest_share = self.occupancy.as_ref().map(Occupancy::busiest_share);
-        AirUse { busiest_share, ..self.meter.read(links.map(|link| link.bytes), copy) }
+        AirUse {
+            busiest_share,
+            ..AirMeter::read(&[&self.meter], self.bytes_by_link().map(|(_, bytes)| bytes), copy)
+        }
+    }
+
+    /// The bytes that were counted from one station to another, for each pair that has ever been in range.
+    pub(super) fn bytes_by_link(&self) -> impl Iterator<Item = ((Station, Station), u64)> {
+        let ends =
+            self.hearers.iter().enumerate().flat_map(|(from, near)| near.iter().map(move |&to| (from, to)));
+        let parted = self.parted.iter().map(|(&ends, link)| (ends, link));
+        ends.zip(self.links.iter().flatten()).chain(parted).map(|(ends, link)| (ends, link.bytes))
     }
 
     /// What has become of other traffic so far, if there is any.
@@ -403,4 +420,24 @@ impl Medium {
         self.placings += 1;
         self.stale_at = self.sea.stale_at();
     }
+}
+
+/// Each of so many stations' hops from the nearest shore, if any can reach it.
+pub(super) fn hop_counts<Near: AsRef<[Station]>>(
+    shores: &[Station],
+    stations: usize,
+    neighbours: impl Fn(Station) -> Near,
+) -> Vec<Option<usize>> {
+    let mut counts = vec![None; stations];
+    let mut queue = VecDeque::from_iter(shores.iter().map(|&shore| (shore, 0)));
+    shores.iter().for_each(|&shore| counts[shore] = Some(0));
+    while let Some((station, hops)) = queue.pop_front() {
+        for &next in neighbours(station).as_ref() {
+            if counts[next].is_none() {
+                counts[next] = Some(hops + 1);
+                queue.push_back((next, hops + 1));
+            }
+        }
+    }
+    counts
 }

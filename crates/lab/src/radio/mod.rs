@@ -4,6 +4,7 @@
 mod air;
 mod channel;
 mod links;
+mod media;
 mod medium;
 mod occupancy;
 mod other_traffic;
@@ -12,6 +13,7 @@ mod sea;
 mod weather;
 
 pub use air::AirUse;
+pub use media::Media;
 pub use medium::Medium;
 pub use other_traffic::{InterfaceCounters, OtherTrafficFigures, Record};
 pub use weather::Flips;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, f64::consts::TAU, ops::Range};
 use rand::RngExt;
 
 use crate::{
-    scenario::{Chart, Point, Station},
+    scenario::{Point, Scenario, Station},
     seed::Dice,
     units::{HOUR, MILLISECOND, Micros, SECOND},
 };
@@ -29,6 +29,10 @@ pub(super) struct Sea {
     /// Zero is the side that no cut has named.
     sides: Vec<usize>,
     is_off: Vec<bool>,
+    /// Whether each station has this radio at all.
+    is_fitted: Vec<bool>,
+    /// In the unit of the positions. Every distance that leaves this file is in ranges.
+    range: f64,
     /// Stations hear each other only if these are equal. It is their side, or a number of its own for a radio that is off.
     circles: Vec<usize>,
     /// Ranges an hour.
@@ -54,10 +58,11 @@ struct Voyage {
 }
 
 impl Sea {
-    pub fn new(chart: &Chart, drift: f64, dice: Dice) -> Self {
+    pub fn new(scenario: &Scenario, dice: Dice) -> Self {
+        let (chart, carriers) = (&scenario.chart, scenario.carriers(&scenario.radio));
         let anchors = chart.points();
         let (wanderers, sides) = (vec![Wanderer::default(); anchors.len()], vec![0; anchors.len()]);
-        Self {
+        let mut sea = Self {
             points: anchors.clone(),
             anchors,
             wanderers,
@@ -65,11 +70,15 @@ impl Sea {
             is_off: vec![false; sides.len()],
             circles: sides.clone(),
             sides,
-            drift,
+            is_fitted: chart.stations().map(|station| carriers.contains(&station)).collect(),
+            range: scenario.radio.range(),
+            drift: scenario.fleet.drift,
             boats: chart.boats(),
             placed_at: 0,
             dice,
-        }
+        };
+        sea.redraw_circles();
+        sea
     }
 
     pub fn cut(&mut self, stations: &[Station]) {
@@ -95,12 +104,13 @@ impl Sea {
     }
 
     pub fn is_off(&self, station: Station) -> bool {
-        self.is_off[station]
+        self.is_off[station] || !self.is_fitted[station]
     }
 
     fn redraw_circles(&mut self) {
         for (station, circle) in self.circles.iter_mut().enumerate() {
-            *circle = if self.is_off[station] { usize::MAX - station } else { self.sides[station] };
+            let is_off = self.is_off[station] || !self.is_fitted[station];
+            *circle = if is_off { usize::MAX - station } else { self.sides[station] };
         }
     }
 
@@ -112,6 +122,11 @@ impl Sea {
         self.place(now);
         self.voyages.push(Voyage { stations: stations.to_vec(), by, ends: now + over });
         self.place(now);
+    }
+
+    /// For a sea in which nothing sails or drifts by itself.
+    pub fn put(&mut self, points: Vec<Point>) {
+        self.points = points;
     }
 
     pub fn points(&self) -> &[Point] {
@@ -154,7 +169,11 @@ impl Sea {
     #[inline]
     pub fn square_distance(&self, a: Station, b: Station) -> f64 {
         let [east, north] = shifted(self.points[a], self.points[b], -1.0);
-        if self.circles[a] == self.circles[b] { east * east + north * north } else { f64::INFINITY }
+        if self.circles[a] == self.circles[b] {
+            (east * east + north * north) / (self.range * self.range)
+        } else {
+            f64::INFINITY
+        }
     }
 
     /// For each station, in rising order, the others that it is within `range` of.
@@ -165,7 +184,10 @@ impl Sea {
 
         let mut near = vec![Vec::new(); west_to_east.len()];
         for (rank, &a) in west_to_east.iter().enumerate() {
-            for &b in west_to_east[rank + 1..].iter().take_while(|&&b| x(b) - x(a) <= range + ROUNDING) {
+            for &b in west_to_east[rank + 1..]
+                .iter()
+                .take_while(|&&b| x(b) - x(a) <= (range + ROUNDING) * self.range)
+            {
                 if self.are_within(range, a, b) {
                     near[a].push(b);
                     near[b].push(a);

@@ -1,6 +1,7 @@
 //! The figures of a run, worked out from its history. Boats that are down at the end are left out.
 
 mod expect;
+mod radios;
 mod sick_time;
 
 use std::{collections::BTreeMap, fmt};
@@ -9,6 +10,7 @@ use driftnet_release::TrackName;
 use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
 
+pub use self::radios::RadioFigures;
 use crate::{
     checker::{self, Log, Logs, Violation},
     history::{Happening, Line, of_track},
@@ -37,7 +39,11 @@ pub struct Report {
     /// The longest that an honest boat ran one version on which it was sick.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_sick_s: Option<f64>,
+    /// Over all radios.
     pub air: AirUse,
+    /// Empty if there is only one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub radios: Vec<RadioFigures>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub other_traffic: Option<OtherTrafficFigures>,
     /// The boats that have no honest path along which captured boats spoil under half of the symbols.
@@ -78,7 +84,7 @@ pub struct RollbackFigures {
 pub(crate) struct Ending {
     pub hops: usize,
     pub air: AirUse,
-    pub other_traffic: Option<OtherTrafficFigures>,
+    pub radios: Vec<RadioFigures>,
     pub drowned: Vec<String>,
     pub out_of_reach: Vec<String>,
     pub settled_after: Option<Micros>,
@@ -103,7 +109,8 @@ impl Report {
             rollbacks: Vec::new(),
             longest_sick_s: None,
             air: ending.air,
-            other_traffic: ending.other_traffic,
+            other_traffic: radios::worst_other_traffic(&ending.radios),
+            radios: if scenario.radios.is_empty() { Vec::new() } else { ending.radios.clone() },
             drowned: ending.drowned,
             out_of_reach: ending.out_of_reach,
             rig: None,
@@ -112,11 +119,7 @@ impl Report {
             report.add_track(scenario, track, &of_track(history, track), &ending.sicknesses)
         });
         report.unmet.extend(expect::unmet(&scenario.expect, &report));
-        if let (Some(cap), Some(used)) = (scenario.radio.share, report.air.busiest_share)
-            && used > cap.0
-        {
-            report.unmet.push(format!("radio.share: {used:.3} of one station's air, over {}", cap.0));
-        }
+        report.unmet.extend(radios::broken_caps(scenario, &ending.radios));
         report
     }
 
@@ -258,6 +261,13 @@ impl fmt::Display for Report {
             self.air;
         write!(f, "; copies {copies_per_link:.2} a link, {busiest_link:.2} busiest")?;
         write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
+        for RadioFigures { number, air, .. } in &self.radios {
+            write!(
+                f,
+                "; radio {number} {:.2} busiest, {:.2} a boat",
+                air.busiest_link, air.copies_sent_per_boat
+            )?;
+        }
         if let Some(share) = busiest_share {
             write!(f, "; at most {:.1}% of the air", share * 100.0)?;
         }

@@ -29,7 +29,7 @@ use crate::{
     hostile::{Attacker, Charge, Tactic, Tariff},
     misbehaviour::Misbehaviour,
     model::Model,
-    radio::Medium,
+    radio::Media,
     scenario::{SHORE, Scenario, Station, Version},
     sickness::Sickness,
     units::Micros,
@@ -145,8 +145,7 @@ impl<'a> Processes<'a> {
             key,
             licence,
             frame_key: self.operator.frame_key()?,
-            radio: self.scenario.radio.as_told(),
-            strategy: self.scenario.strategy(),
+            radios: self.scenario.setups(station),
             sample_every: Default::default(),
             retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,
@@ -178,8 +177,8 @@ impl Fleet for Processes<'_> {
         self.clock.now()
     }
 
-    fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T {
-        self.air.with_medium(act)
+    fn with_media<T>(&mut self, act: impl FnOnce(&mut Media) -> T) -> T {
+        self.air.with_medium(|medium| act(&mut Media::new([medium])))
     }
 
     fn prepare(&mut self, via: Station, version: Version, base: Version, model: &Model) -> Result<()> {

@@ -3,7 +3,7 @@
 use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
-use super::{Boats, Point, Selector, Version};
+use super::{Boats, Point, RadioNumber, Selector, Version};
 use crate::{
     hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
@@ -98,11 +98,11 @@ pub enum Action {
     },
     Cut {
         boats: Boats,
-        radio: Option<usize>,
+        radio: Option<RadioNumber>,
     },
     Heal {
         boats: Option<Boats>,
-        radio: Option<usize>,
+        radio: Option<RadioNumber>,
     },
     CutBackhaul {
         boats: Boats,
@@ -121,15 +121,15 @@ pub enum Action {
     Radio {
         loss: Share,
         boats: Option<Boats>,
-        radio: Option<usize>,
+        radio: Option<RadioNumber>,
     },
     RadioOff {
         boats: Boats,
-        radio: Option<usize>,
+        radio: Option<RadioNumber>,
     },
     RadioOn {
         boats: Boats,
-        radio: Option<usize>,
+        radio: Option<RadioNumber>,
     },
     Weather {
         boats: Option<Boats>,
@@ -285,6 +285,18 @@ impl Action {
             | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
             Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
+            _ => None,
+        }
+    }
+
+    /// The one radio that the action is for, if it names one.
+    pub fn radio(&self) -> Option<RadioNumber> {
+        match *self {
+            Self::Cut { radio, .. }
+            | Self::Heal { radio, .. }
+            | Self::Radio { radio, .. }
+            | Self::RadioOff { radio, .. }
+            | Self::RadioOn { radio, .. } => radio,
             _ => None,
         }
     }

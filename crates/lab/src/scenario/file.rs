@@ -3,17 +3,13 @@
 use std::{fs, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_node::LEAST_SHARE;
 use serde::Deserialize;
 use toml::{
     Spanned,
     de::{DeTable, DeValue},
 };
 
-use super::{
-    Action, Boats, Chart, Event, FACTORY, HoldBack, Propagation, Publish, RadioKind, Scenario, Selector,
-    Trigger, Version,
-};
+use super::{Action, Boats, Chart, Event, FACTORY, HoldBack, Publish, Scenario, Selector, Trigger, Version};
 use crate::units::SECOND;
 
 impl Scenario {
@@ -33,16 +29,13 @@ impl Scenario {
     }
 
     fn checked(self) -> Result<Self> {
-        let Self { fleet, radio, .. } = &self;
-        self.transfer.build(radio.kind).map_err(anyhow::Error::msg)?;
+        let fleet = &self.fleet;
+        self.check_radios()?;
         for (key, value) in [
             ("fleet.model", fleet.model.0),
             ("fleet.disk", fleet.disk.0),
             ("fleet.shared_disk", fleet.shared_disk.map_or(1, |disk| disk.read.0.min(disk.write.0))),
-            ("radio.rate", radio.rate.0),
-            ("radio.nominal_rate", radio.nominal_rate().0),
             ("backhaul.rate", self.backhaul.rate.0),
-            ("radio.window", radio.window),
         ] {
             ensure!(value > 0, "{key} must be above zero");
         }
@@ -50,19 +43,9 @@ impl Scenario {
             ("fleet.clock_ppm", fleet.clock_ppm),
             ("fleet.drift", fleet.drift),
             ("fleet.score_spread", fleet.score_spread),
-            ("radio.sense", radio.sense),
-            ("radio.interference", radio.interference),
         ] {
             ensure!((0.0..1e6).contains(&value), "{key} must be at least zero and under a million");
         }
-        ensure!((0.0..=100.0).contains(&radio.shadowing), "radio.shadowing must be from 0 to 100 dB");
-        if radio.propagation == Propagation::Physical {
-            ensure!(radio.kind == RadioKind::Channel, "only a channel can have physical propagation");
-            ensure!(radio.interference == 0.0, "radio.interference cannot go with physical propagation");
-        }
-        radio.other_traffic.check().context("radio.other_traffic")?;
-        ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
-        self.transfer.check_cap(radio.as_told()).map_err(anyhow::Error::msg)?;
         ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");
         for name in &self.backhaul.gateways {
             let is_boat = self.chart.find(name).is_some_and(|station| !self.chart.is_shore(station));
@@ -86,13 +69,9 @@ impl Scenario {
         if let Some((Some(via), _)) = event.action.order() {
             self.check_boats(via, earlier)?;
         }
-        if let Action::Cut { radio: Some(radio), .. }
-        | Action::Heal { radio: Some(radio), .. }
-        | Action::Radio { radio: Some(radio), .. }
-        | Action::RadioOff { radio: Some(radio), .. }
-        | Action::RadioOn { radio: Some(radio), .. } = event.action
-        {
-            ensure!(radio == 1, "the scenario has no radio {radio}: [radio] is number 1");
+        if let Some(radio) = event.action.radio() {
+            let is_known = self.all_radios().any(|it| it.number == radio);
+            ensure!(is_known, "the scenario has no radio {radio}: [radio] is number 1");
         }
         match &event.action {
             Action::Publish(release) => {
@@ -170,10 +149,6 @@ fn publishes(events: &[Event], wanted: Version) -> bool {
 
 fn deserialize(text: &str) -> Result<Scenario> {
     let mut document = DeTable::parse(text)?;
-    ensure!(
-        !document.get_ref().contains_key("radios"),
-        "[radios] cannot be played: a station uses only one radio"
-    );
     if let Some(DeValue::Array(events)) = document.get_mut().get_mut("event").map(Spanned::get_mut) {
         for event in events.iter_mut() {
             *event = nest(event, text)?;
@@ -238,8 +213,9 @@ impl Override {
         for Override { path, value } in overrides {
             let item =
                 path.split('.').try_fold(document.as_item_mut(), |item, key| match key.parse::<usize>() {
-                    Ok(index) => item.get_mut(index),
-                    Err(_) => item.get_mut(key),
+                    Ok(index) if item.is_array() || item.is_array_of_tables() => item.get_mut(index),
+                    Ok(_) if !path.starts_with("radios.") => None,
+                    _ => item.get_mut(key),
                 });
             *item.with_context(|| format!("cannot set {path}: the scenario has no such place"))? =
                 value.clone().into();

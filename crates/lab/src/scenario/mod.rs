@@ -5,6 +5,7 @@ mod event;
 mod file;
 mod other_traffic;
 mod positions;
+mod radios;
 mod selector;
 mod tracks;
 
@@ -16,10 +17,11 @@ use rand::RngExt;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
-pub use driftnet_node::RadioKind;
+pub use driftnet_node::{RadioKind, RadioNumber};
 pub use event::{Action, DiskFault, Event, HoldBack, Publish, Rot, Site, Trigger, When};
 pub use file::Override;
 pub use other_traffic::{Gate, OtherTrafficSettings, Pattern};
+pub(crate) use radios::setups;
 pub use selector::{Boats, Selector};
 pub use tracks::TrackSettings;
 
@@ -56,6 +58,9 @@ pub struct Scenario {
     pub fleet: FleetSettings,
     #[serde(default)]
     pub radio: RadioSettings,
+    /// The further radios.
+    #[serde(default, deserialize_with = "radios::numbered")]
+    pub radios: BTreeMap<RadioNumber, RadioSettings>,
     #[serde(default)]
     pub backhaul: BackhaulSettings,
     /// Every station's `[transfer]` table.
@@ -71,10 +76,6 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn strategy(&self) -> Box<dyn transfer::Strategy> {
-        self.transfer.build(self.radio.kind).expect("checked as the scenario was read")
-    }
-
     /// The shores and then the gateways, or nothing if one shore is all that there is.
     pub fn on_backhaul(&self) -> Vec<Station> {
         let is_gateway =
@@ -222,6 +223,12 @@ fn default_clock_ppm() -> f64 {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RadioSettings {
+    #[serde(skip)]
+    pub number: RadioNumber,
+    /// In ranges of the first radio. Only a further radio has this, or `boats`.
+    pub range: Option<f64>,
+    /// The boats that carry it, if not all do.
+    pub boats: Option<Boats>,
     pub kind: RadioKind,
     pub rate: BitRate,
     pub nominal_rate: Option<BitRate>,
@@ -287,6 +294,9 @@ impl RadioSettings {
 impl Default for RadioSettings {
     fn default() -> Self {
         Self {
+            number: RadioNumber::FIRST,
+            range: None,
+            boats: None,
             kind: RadioKind::Channel,
             rate: BitRate(2_000_000),
             nominal_rate: None,

@@ -18,6 +18,14 @@ pub enum Selector {
     Same,
 }
 
+impl Selector {
+    /// How many of so many boats `random:PERCENT%` chooses.
+    pub fn percent_of(boats: usize, percent: f64) -> usize {
+        // The product can land a hair above a whole number, and must not round up from there.
+        (boats as f64 * percent / 100.0 - 1e-9).ceil() as usize
+    }
+}
+
 impl FromStr for Selector {
     type Err = String;
 

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use driftnet_node::{
-    Frame, Time,
+    Frame, RadioNumber, Time,
     wire::{Body, Message, size},
 };
 
@@ -22,8 +22,8 @@ pub(super) fn run(
     frames: &[Incoming],
     sent: &mut Vec<Outgoing>,
 ) -> Micros {
-    let (mut frames, mut at) =
-        (frames.iter().filter(|incoming| incoming.flips.is_none()).peekable(), window.start);
+    let is_heard = |it: &&Incoming| it.flips.is_none() && it.packet.radio == RadioNumber::FIRST;
+    let (mut frames, mut at) = (frames.iter().filter(is_heard).peekable(), window.start);
     loop {
         let due = attacker.deadline().0.max(at);
         if let Some(incoming) = frames.next_if(|incoming| incoming.at <= due) {
@@ -37,7 +37,7 @@ pub(super) fn run(
         for (to, datagram) in attacker.poll(Time(at)) {
             let (length, frame) = (datagram.len(), Frame::open(attacker.keyring(), &datagram).ok());
             let frame = frame.map(|frame| if world.noise_only { meaningless(frame, length) } else { frame });
-            let packet = Arc::new(Packet { frame, datagram: Some(datagram) });
+            let packet = Arc::new(Packet { radio: RadioNumber::FIRST, frame, datagram: Some(datagram) });
             sent.push(Outgoing { at, from, to: to.map(|to| world.chart.station(to)), length, packet });
         }
     }

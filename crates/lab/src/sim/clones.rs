@@ -1,7 +1,7 @@
 //! Where a frame goes that is for a name which two hulls have. A daemon sends it to the address that it last heard from.
 
 use super::packet::Outgoing;
-use crate::{radio::Medium, scenario::Station};
+use crate::{radio::Media, scenario::Station};
 
 #[derive(Default)]
 pub(super) struct Clones(Vec<Pair>);
@@ -23,13 +23,13 @@ impl Clones {
     }
 
     /// `sent` is in time order.
-    pub fn readdress(&mut self, sent: &mut [Outgoing], medium: &Medium) {
+    pub fn readdress(&mut self, sent: &mut [Outgoing], media: &Media) {
         for pair in &mut self.0 {
             for frame in sent.iter_mut() {
                 if [pair.boat, pair.hull].contains(&frame.from) {
                     pair.last_heard = frame.from;
                 } else if frame.to == Some(pair.boat) {
-                    let is_near = |station: &Station| medium.neighbours(frame.from).contains(station);
+                    let is_near = |station: &Station| media.neighbours(frame.from).contains(station);
                     frame.to = [pair.last_heard, pair.boat, pair.hull].into_iter().find(is_near).or(frame.to);
                 }
             }

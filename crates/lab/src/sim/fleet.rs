@@ -1,6 +1,9 @@
-//! The simulated boats and their radio, moved on one window at a time.
+//! The simulated boats and their radios, moved on one window at a time.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 use anyhow::{Context, Result};
 use driftnet_release::{Part, Version};
@@ -25,8 +28,8 @@ use crate::{
     history::{Answer, Happening, Life},
     misbehaviour::Misbehaviour,
     model::Model,
-    radio::{Arrival, Medium, Radio},
-    scenario::{SHORE, Scenario, Station},
+    radio::{Arrival, Media, Radio},
+    scenario::{RadioNumber, SHORE, Scenario, Station},
     sickness::Sickness,
     signer::FleetKeys,
     units::Micros,
@@ -40,9 +43,9 @@ const UNPOISONED: &str = "nothing panics while it fills an outbox";
 
 pub(super) struct SimFleet {
     now: Micros,
-    /// The radio's latency, or one tick if it has none.
+    /// The least latency of any radio, or one tick if it has none.
     window: Micros,
-    radio: Radio<Arc<Packet>>,
+    radios: BTreeMap<RadioNumber, Radio<Arc<Packet>>>,
     backhaul: Backhaul,
     world: World,
     signer: FleetKeys,
@@ -98,8 +101,8 @@ impl SimFleet {
         });
         Ok(Self {
             now: 0,
-            window: scenario.radio.latency.0.max(1),
-            radio: Radio::new(scenario),
+            window: scenario.all_radios().map(|it| it.latency.0).fold(Micros::MAX, Micros::min).max(1),
+            radios: scenario.all_radios().map(|it| (it.number, Radio::new(&scenario.seen_by(it)))).collect(),
             backhaul: Backhaul::new(scenario),
             boats: boats.collect(),
             clones: Clones::default(),
@@ -158,7 +161,7 @@ impl SimFleet {
                 .due
                 .iter()
                 .copied()
-                .chain(self.radio.next_change())
+                .chain(self.radios.values().filter_map(Radio::next_change))
                 .chain(self.backhaul.next_change())
                 .min();
             let start = next.map_or(until, |next| next.clamp(self.now, until));
@@ -169,7 +172,7 @@ impl SimFleet {
                 self.due[station] = start;
             }
             self.run_boats(start, &mut record);
-            self.clones.readdress(&mut self.sent, self.radio.medium());
+            self.clones.readdress(&mut self.sent, &media(&mut self.radios));
             self.sent.iter().for_each(&mut tap);
             self.run_radio();
         }
@@ -178,7 +181,7 @@ impl SimFleet {
     fn place_boats(&mut self, now: Micros) {
         if now >= self.world.placed_at + FIX_EVERY {
             self.world.placed_at = now - now % FIX_EVERY;
-            self.world.points.copy_from_slice(self.radio.medium().points());
+            self.world.points.copy_from_slice(media(&mut self.radios).first().points());
         }
     }
 
@@ -219,7 +222,7 @@ impl SimFleet {
 
     fn run_radio(&mut self) {
         if self.sent.len() > self.boats.len() / 2 {
-            self.radio.prefetch();
+            self.radios.values().for_each(Radio::prefetch);
         }
         let mut deliver = |arrival: Arrival<Arc<Packet>>| {
             if arrival.reaches_nobody() {
@@ -234,10 +237,12 @@ impl SimFleet {
             }
         };
         for Outgoing { at, from, to, length, packet } in self.sent.drain(..) {
-            self.radio.run_with_losses(at, &mut deliver);
-            self.radio.send(from, to, length, packet);
+            let radio = self.radios.get_mut(&packet.radio).expect("a station has only the scenario's radios");
+            radio.run_with_losses(at, &mut deliver);
+            radio.send(from, to, length, packet);
         }
-        self.radio.run_with_losses(self.now, &mut deliver);
+        self.radios.values_mut().for_each(|radio| radio.run_with_losses(self.now, &mut deliver));
+        media(&mut self.radios).follow_the_first();
         self.lost.par_drain(..).with_min_len(MIN_FREES_PER_TASK).for_each(drop);
     }
 
@@ -249,9 +254,13 @@ impl SimFleet {
     }
 }
 
+fn media(radios: &mut BTreeMap<RadioNumber, Radio<Arc<Packet>>>) -> Media<'_> {
+    Media::new(radios.values_mut().map(Radio::medium))
+}
+
 impl Fleet for SimFleet {
-    fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T {
-        act(self.radio.medium())
+    fn with_media<T>(&mut self, act: impl FnOnce(&mut Media) -> T) -> T {
+        act(&mut media(&mut self.radios))
     }
 
     fn publish(
@@ -269,7 +278,7 @@ impl Fleet for SimFleet {
             version,
             Version(base),
             model,
-            self.world.radio,
+            self.world.true_radio.as_told(),
             hops,
         )?;
         self.world.add_model(&release, self.signer.model(&release), model.hash())?;

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftnet_node::Frame;
+use driftnet_node::{Frame, RadioNumber};
 
 use crate::{radio::Flips, scenario::Station, units::Micros};
 
 /// A datagram, opened once for all of its receivers.
 pub(super) struct Packet {
+    /// The radio that carries it.
+    pub radio: RadioNumber,
     /// `None` for an attacker's noise.
     pub frame: Option<Frame>,
     /// Kept only if the radio can flip its bits. Memory that is freed at once is reused while it is still

@@ -1,4 +1,4 @@
-//! Measures the air that reports take, minute by minute.
+//! Measures the air that reports take on the first radio, minute by minute.
 
 use std::io::Write;
 
@@ -64,7 +64,8 @@ impl<'a, W: Write> TalkMeter<'a, W> {
 
     /// A frame counts at a shore if its sender began the run in range, unless it goes over a link to another station.
     pub fn add(&mut self, sent: &Outgoing) {
-        let Some(kind) = sent.packet.frame.as_ref().and_then(kind_of) else { return };
+        let frame = sent.packet.frame.as_ref().filter(|it| it.radio == self.scenario.radio.number);
+        let Some(kind) = frame.and_then(kind_of) else { return };
         let airtime = self.scenario.radio.airtime(sent.length);
         self.by_kind[kind as usize] += airtime;
         let to = sent.to.filter(|_| self.scenario.radio.kind == RadioKind::Links);

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftnet_node::Radio;
+use driftnet_node::{Radio, RadioNumber};
 use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, TrackName, Version};
 
 use super::{math::SharedMath, processor::Processor};
@@ -25,16 +25,16 @@ pub(super) struct World {
     pub frame_key: FrameKey,
     /// By station.
     pub licences: Vec<Bytes>,
-    /// What boats are told of their radio.
-    pub radio: Radio,
-    /// The radio as it really is. Only the price of a captured boat's frames depends on this.
+    /// What each station is told of its radios.
+    pub radios: Vec<Vec<(RadioNumber, Radio)>>,
+    /// The first radio as it really is. Only the price of a captured boat's frames depends on this.
     pub true_radio: RadioSettings,
     pub noise_only: bool,
     pub processor: Processor,
     pub transfer: driftnet_node::transfer::Config,
     pub kept_deltas: usize,
     pub shore_keeps_time: bool,
-    /// Whether the radio ever flips bits.
+    /// Whether any radio ever flips bits.
     pub corrupts: bool,
     pub math: Arc<SharedMath>,
     /// How long each track's detector takes to read a model.
@@ -62,14 +62,14 @@ impl World {
             seed: scenario.seed,
             frame_key: signer::frame_key(scenario.seed),
             licences: Vec::new(),
-            radio: scenario.radio.as_told(),
+            radios: scenario.radios_as_told(),
             true_radio: scenario.radio.clone(),
             noise_only: scenario.noise_only,
             processor: Processor::new(&scenario.fleet),
             transfer: scenario.transfer.clone(),
             kept_deltas: scenario.fleet.keep.deltas(),
             shore_keeps_time: scenario.fleet.shore_keeps_time,
-            corrupts: scenario.radio.corrupt.0 > 0.0,
+            corrupts: scenario.all_radios().any(|it| it.corrupt.0 > 0.0),
             math: Arc::default(),
             load_times: scenario
                 .tracks()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_node::{
-    Output,
+    Output, RadioNumber,
     wire::{Batch, Body, Envelope, Frame, Message, Priority},
 };
 use driftnet_release::*;
@@ -76,7 +76,11 @@ fn reports_sent(has_shores_key: bool) -> usize {
         let envelopes = vec![Envelope { priority: Priority::Soon, report }];
         let body = Body::Messages(vec![Message::Reports(Batch { to: GATEWAY, number, hops: 5, envelopes })]);
         let generation = gateway.keyring().generation();
-        gateway.handle_frame(now, &Frame { sender: BoatId(2), generation, body, is_floor: false });
+        gateway.handle_frame(
+            now,
+            RadioNumber::FIRST,
+            &Frame { radio: RadioNumber::FIRST, sender: BoatId(2), generation, body, is_floor: false },
+        );
         gateway.handle_timeout(now);
         run_jobs(&mut gateway, now);
         while let Some(backhaul::Output::Send(_, message)) = gateway.poll_backhaul() {

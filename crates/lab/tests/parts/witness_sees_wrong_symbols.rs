@@ -27,6 +27,7 @@ fn only_the_true_symbol_passes() {
         let chunk = ChunkId { stream: stream_id(release.id(), part), number };
         codewords.check(
             &mut Frame {
+                radio: driftnet_node::RadioNumber::FIRST,
                 sender: BoatId(1),
                 generation: Generation::FOUNDING,
                 body: Body::Symbol(chunk, symbol),

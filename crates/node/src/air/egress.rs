@@ -5,7 +5,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use driftnet_base::{BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time};
+use driftnet_base::{
+    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, RadioNumber, Rng, Time,
+};
 use driftnet_release::{Symbol, Verified};
 
 use super::{
@@ -29,6 +31,7 @@ const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
 const SPACINGS_GIVEN: u32 = 4;
 
 pub(crate) struct Egress {
+    number: RadioNumber,
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
@@ -50,10 +53,11 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    pub fn new(now: Time, radio: Radio, mut rng: Rng) -> Self {
+    pub fn new(now: Time, number: RadioNumber, radio: Radio, mut rng: Rng) -> Self {
         let needs_a_census = radio.kind == RadioKind::Channel && radio.is_capped();
         let census = needs_a_census.then(|| Census::new(now, &radio, &mut rng));
         Self {
+            number,
             radio,
             rng,
             crowd: 0,
@@ -73,7 +77,7 @@ impl Egress {
     /// Sends messages in one frame, to one neighbour or to all. On a channel everyone hears it either way.
     pub fn send(&mut self, cx: &mut Context, class: Class, to: Option<BoatId>, messages: &[Message]) {
         let now = cx.now;
-        let proof_len = cx.prover.adds(now, messages);
+        let proof_len = cx.prover.adds(now, self.number, messages);
         let len = wire::size(messages) + proof_len.unwrap_or(0);
         let cost = self.cost(now, class, len) * self.copies(to);
         let budget = &mut self.budgets[class as usize];
@@ -95,8 +99,8 @@ impl Egress {
                 messages.to_mut().pop();
             }
         }
-        if cx.prover.adds(now, &messages).is_some() {
-            cx.prover.prove(now, &mut self.rng, messages.to_mut(), self.slots.is_some());
+        if cx.prover.adds(now, self.number, &messages).is_some() {
+            cx.prover.prove(now, self.number, &mut self.rng, messages.to_mut(), self.slots.is_some());
         }
         let datagram = cx.sealer.messages(&messages);
         self.airtime.written(now, self.charge(datagram.datagram_size(), false));

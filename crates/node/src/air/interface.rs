@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, Time, crowd};
+use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Time, crowd};
 
 use super::{Class, Egress, timers};
 use crate::{
@@ -14,18 +14,28 @@ use crate::{
 const USUAL_HELLO_SIZE: usize = 64;
 
 pub(crate) struct Interface {
+    pub number: RadioNumber,
+    /// Where it comes among the station's [`Interfaces`](super::Interfaces), and in every list of what is kept for each.
+    pub place: usize,
     pub radio: Radio,
     pub neighbours: Neighbours,
     pub egress: Egress,
+    /// When the last frame came that was made for this radio, and how many have come that were made for another.
+    pub heard_at: Option<Time>,
+    pub strays: u64,
     sweep_at: Time,
 }
 
 impl Interface {
-    pub fn new(cx: &mut Context, radio: Radio) -> Self {
+    pub(super) fn new(cx: &mut Context, place: usize, number: RadioNumber, radio: Radio) -> Self {
         Self {
+            number,
+            place,
             radio,
             neighbours: Neighbours::new(cx.id),
-            egress: Egress::new(cx.now, radio, cx.rng.fork()),
+            egress: Egress::new(cx.now, number, radio, cx.rng.fork()),
+            heard_at: None,
+            strays: 0,
             sweep_at: cx.now,
         }
     }

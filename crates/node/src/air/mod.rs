@@ -1,6 +1,6 @@
-//! A station's radio: who is in range of it, and the way onto its air.
+//! A station's radios: who is in range of each, and the way onto its air.
 //!
-//! - `interface`: all that a station keeps for one radio.
+//! - `interface`: all that a station keeps for one radio. `interfaces` is all of them together.
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
 //! - `airtime`: every frame is charged to it. Its `account` is the sum of all traffic, which a cap on a channel bounds.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
@@ -13,6 +13,7 @@ mod budget;
 mod census;
 mod egress;
 mod interface;
+mod interfaces;
 mod paced;
 mod shares;
 mod timers;
@@ -21,6 +22,7 @@ mod turn;
 pub(crate) use self::{
     egress::Egress,
     interface::Interface,
+    interfaces::Interfaces,
     shares::Class,
-    turn::{Turn, Wait},
+    turn::{Turn, Turns, Wait},
 };

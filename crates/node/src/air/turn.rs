@@ -1,6 +1,6 @@
 //! How a sender waits for the air. It writes its frame only when its turn comes, so the frame is never out of date.
 
-use driftnet_base::Time;
+use driftnet_base::{RadioNumber, Time};
 
 use super::{Class, Interface};
 use crate::context::Context;
@@ -60,5 +60,25 @@ impl Turn {
         }
         self.is_booked = now < self.at;
         !self.is_booked
+    }
+}
+
+/// The waits of one broadcast that goes on several radios, each in its own time.
+#[derive(Default)]
+pub(crate) struct Turns([Option<Turn>; RadioNumber::MOST]);
+
+impl Turns {
+    /// `Some` while the broadcast waits for that radio.
+    pub fn on(&mut self, interface: &Interface) -> &mut Option<Turn> {
+        &mut self.0[interface.place]
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.0.iter().flatten().map(Turn::deadline).fold(Time::NEVER, Time::min)
+    }
+
+    /// Whether to send the broadcast on that radio now, in a control slot if it has any. That ends the wait.
+    pub fn take(&mut self, cx: &Context, interface: &mut Interface, class: Class) -> bool {
+        self.on(interface).take_if(|turn| turn.has_come(cx, interface, class, Wait::ForSlot)).is_some()
     }
 }

@@ -8,7 +8,7 @@ use driftnet_release::{BoatId, Checkpoint, Epoch, Trust, Verified};
 
 use super::timers;
 use crate::{
-    air::{Class, Interface, Turn, Wait},
+    air::{Class, Interface, Interfaces, Turns},
     context::Context,
     routing::is_downloading,
     wire::Message,
@@ -23,23 +23,30 @@ pub(crate) struct Newest {
     epoch: Epoch,
     /// Whether a boat has shown that it holds the same.
     is_aboard: bool,
-    trickle: Trickle,
-    turn: Option<Turn>,
-    /// Shore is in range, and has yet to hear which checkpoint this station holds.
-    owes_shore: bool,
+    /// One for each radio, since a crowd on one cannot speak for this station on another.
+    speakers: Vec<Speaker>,
+    turns: Turns,
     rng: Rng,
 }
 
+struct Speaker {
+    trickle: Trickle,
+    /// Shore is in range, and has yet to hear which checkpoint this station holds.
+    owes_shore: bool,
+}
+
 impl Newest {
-    pub fn new(id: BoatId, trust: &Trust, rng: Rng) -> Self {
+    pub fn new(id: BoatId, interfaces: &Interfaces, trust: &Trust, rng: Rng) -> Self {
         let longest = if id.is_shore() { timers::MAX_SHORE_INTERVAL } else { timers::MAX_INTERVAL };
         Self {
             held: None,
             epoch: trust.epoch(),
             is_aboard: false,
-            trickle: Trickle::new(timers::MIN_INTERVAL, longest, REDUNDANCY),
-            turn: None,
-            owes_shore: false,
+            speakers: interfaces.each(|_| Speaker {
+                trickle: Trickle::new(timers::MIN_INTERVAL, longest, REDUNDANCY),
+                owes_shore: false,
+            }),
+            turns: Turns::default(),
             rng,
         }
     }
@@ -79,22 +86,30 @@ impl Newest {
         }
         let Ok(checkpoint) = Checkpoint::verify(signed, trust) else { return false };
         (self.held, self.is_aboard) = (Some((checkpoint, signed.clone())), false);
-        self.trickle.disagree(now, &mut self.rng);
+        self.speak_soon(now);
         true
     }
 
-    /// Takes what another station says that it holds. Returns whether that is news.
-    pub fn hear(&mut self, cx: &Context, trust: &Trust, from: BoatId, signed: &Bytes) -> bool {
+    /// Takes what another station says that it holds, on that radio. Returns whether that is news.
+    pub fn hear(
+        &mut self,
+        cx: &Context,
+        interface: &Interface,
+        trust: &Trust,
+        from: BoatId,
+        signed: &Bytes,
+    ) -> bool {
         let is_news = self.signed() != Some(signed) && self.take(cx.now, trust, signed);
         let agrees = self.signed() == Some(signed);
         self.is_aboard |= agrees && !from.is_shore();
+        let Speaker { trickle, owes_shore } = &mut self.speakers[interface.place];
         if !agrees {
-            self.trickle.disagree(cx.now, &mut self.rng);
+            trickle.disagree(cx.now, &mut self.rng);
         }
         if from.is_shore() {
-            self.owes_shore |= is_news || !agrees;
+            *owes_shore |= is_news || !agrees;
         } else if agrees && !is_news && !cx.id.is_shore() {
-            self.trickle.agree();
+            trickle.agree();
         }
         is_news
     }
@@ -102,26 +117,27 @@ impl Newest {
     /// Call when the station may have new neighbours, after a time away.
     pub fn speak_soon(&mut self, now: Time) {
         if self.held.is_some() {
-            self.trickle.disagree(now, &mut self.rng);
+            self.speakers.iter_mut().for_each(|it| it.trickle.disagree(now, &mut self.rng));
         }
     }
 
     pub fn deadline(&self) -> Time {
-        self.trickle.deadline().min(self.turn.as_ref().map_or(Time::NEVER, Turn::deadline))
+        self.speakers.iter().map(|it| it.trickle.deadline()).fold(self.turns.deadline(), Time::min)
     }
 
     pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface) {
+        let Speaker { trickle, owes_shore } = &mut self.speakers[interface.place];
         // A download needs the air more, and Trickle goes on when it is over. Only shore's own range cannot wait.
-        let may_speak = self.owes_shore || !is_downloading(cx, interface);
-        if self.trickle.poll(cx.now, &mut self.rng) && may_speak && interface.neighbours.count() > 0 {
-            self.turn.get_or_insert_default();
+        let may_speak = *owes_shore || !is_downloading(cx, interface);
+        if trickle.poll(cx.now, &mut self.rng) && may_speak && interface.neighbours.count() > 0 {
+            self.turns.on(interface).get_or_insert_default();
         }
-        if self.turn.take_if(|turn| turn.has_come(cx, interface, Class::Witness, Wait::ForSlot)).is_some()
-            && let Some(signed) = self.signed()
+        if self.turns.take(cx, interface, Class::Witness)
+            && let Some((_, signed)) = &self.held
         {
             let message = Message::Checkpoint(signed.clone());
             interface.send(cx, Class::Witness, None, &[message]);
-            self.owes_shore = false;
+            *owes_shore = false;
         }
     }
 }

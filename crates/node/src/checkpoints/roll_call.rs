@@ -14,7 +14,7 @@ use driftnet_release::{BoatId, Echo, Epoch, Secret, Trust, role};
 
 use super::{Newest, timers};
 use crate::{
-    air::{Class, Interface, Turn, Wait},
+    air::{Class, Interfaces, Turn, Turns},
     context::Context,
     wire::{Message, RollCall},
 };
@@ -53,13 +53,21 @@ struct Call {
     echoes: BTreeMap<BoatId, Bytes>,
     /// Whether the last station that was heard from nearer to shore had too few.
     is_awaited: bool,
-    turn: Option<Turn>,
+    turns: Turns,
 }
 
 impl Call {
     fn new(challenge: u64, wanted: u8, hops: u8) -> Self {
         let wanted = wanted.clamp(1, MOST_ECHOES);
-        Self { challenge, wanted, round: 0, hops, echoes: BTreeMap::new(), is_awaited: false, turn: None }
+        Self {
+            challenge,
+            wanted,
+            round: 0,
+            hops,
+            echoes: BTreeMap::new(),
+            is_awaited: false,
+            turns: Turns::default(),
+        }
     }
 
     fn is_full(&self) -> bool {
@@ -145,7 +153,7 @@ impl RollCalls {
     pub fn hear(
         &mut self,
         now: Time,
-        interface: &Interface,
+        interfaces: &Interfaces,
         trust: &Trust,
         newest: &Newest,
         voice: &Voice,
@@ -172,34 +180,41 @@ impl RollCalls {
             call.is_awaited && has_gained && heard.hops > call.hops
         };
         if !is_a_call && heard.hops <= call.hops && call.round <= LAST_QUIET_ROUND {
-            (call.turn, call.is_awaited) = (None, false);
-        } else if is_due && call.turn.is_none() {
-            let crowd = interface.radio.airtime(ANSWER_SIZE) * 2 * interface.neighbours.count() as u32;
-            let spread = crowd.min(interface.radio.stretched(timers::MAX_ANSWER_SPREAD));
-            call.turn = Some(Turn::after(now.between(&mut self.rng, Duration::ZERO, spread)));
+            (call.turns, call.is_awaited) = (Turns::default(), false);
+        } else if is_due {
+            for interface in interfaces.iter() {
+                let crowd = interface.radio.airtime(ANSWER_SIZE) * 2 * interface.neighbours.count() as u32;
+                let spread = crowd.min(interface.radio.stretched(timers::MAX_ANSWER_SPREAD));
+                let turn = || Turn::after(now.between(&mut self.rng, Duration::ZERO, spread));
+                call.turns.on(interface).get_or_insert_with(turn);
+            }
         }
         self.calls.push(call);
     }
 
     pub fn deadline(&self) -> Time {
-        let turns = self.calls.iter().filter_map(|call| call.turn.as_ref()).map(Turn::deadline);
+        let turns = self.calls.iter().map(|call| call.turns.deadline());
         turns.fold(self.repeat.map_or(Time::NEVER, |(at, _)| at), Time::min)
     }
 
-    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface, newest: &Newest) {
+    pub fn poll(&mut self, cx: &mut Context, interfaces: &mut Interfaces, newest: &Newest) {
         for call in self.calls.iter_mut() {
             if let Some((at, repeats)) = self.repeat.as_mut().filter(|(at, _)| cx.now >= *at) {
                 let wait = backoff(timers::CALL_INTERVAL, *repeats, timers::MAX_CALL_INTERVAL);
-                (*at, *repeats) = (cx.now + interface.radio.stretched(wait), repeats.saturating_add(1));
+                (*at, *repeats) =
+                    (cx.now + interfaces.homeward().radio.stretched(wait), repeats.saturating_add(1));
                 call.round = call.round.saturating_add(1);
-                if interface.neighbours.count() > 0 {
-                    call.turn.get_or_insert_default();
+                for interface in interfaces.iter().filter(|it| it.neighbours.count() > 0) {
+                    call.turns.on(interface).get_or_insert_default();
                 }
             }
-            if call.turn.take_if(|it| it.has_come(cx, interface, Class::Witness, Wait::ForSlot)).is_some() {
-                let checkpoint = newest.signed().cloned().map(Message::Checkpoint);
-                let frame = Vec::from_iter(checkpoint.into_iter().chain([Message::RollCall(call.message())]));
-                interface.send(cx, Class::Witness, None, &frame);
+            for interface in interfaces.iter_mut() {
+                if call.turns.take(cx, interface, Class::Witness) {
+                    let checkpoint = newest.signed().cloned().map(Message::Checkpoint);
+                    let frame =
+                        Vec::from_iter(checkpoint.into_iter().chain([Message::RollCall(call.message())]));
+                    interface.send(cx, Class::Witness, None, &frame);
+                }
             }
         }
     }

@@ -10,6 +10,8 @@ use driftnet_transfer::SymbolId;
 use super::{Stream, timers::READ_RETRY_DELAY};
 use crate::output::Outputs;
 
+// Each limit is for one radio.
+
 /// Two batches of a 45 MB delta: the one being sent, and the next.
 const MAX_SYMBOLS: usize = 3_500_000 / SYMBOL_SIZE;
 /// A fast link has dozens of small chunks on order at once.
@@ -17,11 +19,11 @@ const MAX_BATCHES: usize = 48;
 /// Keeps the disk's queue short whatever the neighbours ask.
 const MAX_PREPARING: usize = 4;
 
-#[derive(Default)]
 pub(crate) struct EncodeCache {
     /// Least recently used first.
     batches: VecDeque<Batch>,
     retry_at: Time,
+    radios: usize,
 }
 
 struct Batch {
@@ -33,6 +35,10 @@ struct Batch {
 }
 
 impl EncodeCache {
+    pub fn new(radios: usize) -> Self {
+        Self { batches: VecDeque::new(), retry_at: Time::default(), radios }
+    }
+
     /// If the symbol is not ready, this starts a job for it.
     pub(super) fn get(
         &mut self,
@@ -53,7 +59,7 @@ impl EncodeCache {
         let code = stream.layout.code(chunk.number);
         let preparing = self.batches.iter().filter(|batch| batch.symbols.is_empty()).count();
         // A job for no symbols would seem to have failed, and be asked for again at once.
-        if preparing < MAX_PREPARING && number < code.length() && now >= self.retry_at {
+        if preparing < MAX_PREPARING * self.radios && number < code.length() && now >= self.retry_at {
             // Enough for one listener at a third loss.
             let numbers = number..code.length().min(number + code.needed() * 3 / 2 + 16);
             out.job(Job::Encode(stream.chunk(chunk.number), xor, numbers.clone()));
@@ -91,8 +97,8 @@ impl EncodeCache {
     }
 
     fn trim(&mut self) {
-        while (self.batches.len() > MAX_BATCHES
-            || self.batches.iter().map(|b| b.numbers.len()).sum::<usize>() > MAX_SYMBOLS)
+        while (self.batches.len() > MAX_BATCHES * self.radios
+            || self.batches.iter().map(|b| b.numbers.len()).sum::<usize>() > MAX_SYMBOLS * self.radios)
             && let Some(oldest) = self.batches.iter().position(|batch| !batch.symbols.is_empty())
         {
             self.batches.remove(oldest);

@@ -6,7 +6,7 @@ use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{ChunkTable, Stream, timers::WRITE_RETRY_INTERVAL};
 use crate::{
-    air::Interface,
+    air::Interfaces,
     context::Context,
     output::{Event, Outputs},
     wire::stream_id,
@@ -36,22 +36,23 @@ impl ChunkTable {
         }
     }
 
-    /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher.
+    /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher. `place` is that of
+    /// the radio which heard the sender.
     pub fn handle_symbol(
         &mut self,
         cx: &mut Context,
-        interface: &mut Interface,
+        interfaces: &mut Interfaces,
         out: &mut Outputs,
-        sender: BoatId,
+        (place, sender): (usize, BoatId),
         chunk: ChunkId,
         symbol: &Symbol,
     ) -> Option<ChunkId> {
         if self.reassembly.contradicts(chunk, symbol) {
-            self.start_verifying(cx, interface);
+            self.start_verifying(cx, interfaces);
         }
         if !self.is_verifying(cx.now) {
             self.take(cx.now, out, chunk, symbol, None)
-        } else if self.verifying.clears(cx, interface, sender, chunk, symbol) {
+        } else if self.verifying.clears(cx, &interfaces[place], sender, chunk, symbol) {
             self.take(cx.now, out, chunk, symbol, Some(sender))
         } else {
             None
@@ -66,8 +67,8 @@ impl ChunkTable {
     }
 
     /// Drops the symbols that were taken on trust, since they are probably spoilt too.
-    fn start_verifying(&mut self, cx: &mut Context, interface: &mut Interface) {
-        if self.verifying.raise(cx, interface) {
+    fn start_verifying(&mut self, cx: &mut Context, interfaces: &mut Interfaces) {
+        if self.verifying.raise(cx, interfaces) {
             self.reassembly.purge(None);
         }
     }
@@ -120,13 +121,13 @@ impl ChunkTable {
     pub fn handle_assembled(
         &mut self,
         cx: &mut Context,
-        interface: &mut Interface,
+        interfaces: &mut Interfaces,
         out: &mut Outputs,
         chunk: &ChunkRef,
         result: &Result<(), JobError>,
     ) {
         let id = stream_id(chunk.release.id(), chunk.part).chunk(chunk.number);
-        self.settle_symbols(cx, interface, out, id, result);
+        self.settle_symbols(cx, interfaces, out, id, result);
         match result {
             Ok(()) if self.is_removing(&chunk.release) => {}
             Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
@@ -148,7 +149,7 @@ impl ChunkTable {
     fn settle_symbols(
         &mut self,
         cx: &mut Context,
-        interface: &mut Interface,
+        interfaces: &mut Interfaces,
         out: &mut Outputs,
         id: ChunkId,
         result: &Result<(), JobError>,
@@ -162,7 +163,7 @@ impl ChunkTable {
                 None
             }
             Err(JobError::Damaged) => {
-                self.start_verifying(cx, interface);
+                self.start_verifying(cx, interfaces);
                 let suspect = self.verifying.blame(cx.now, out, &shares);
                 self.reassembly.remove_share(id, suspect);
                 suspect.filter(|_| shares.len() == 1)

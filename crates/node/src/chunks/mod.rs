@@ -25,15 +25,15 @@ use driftnet_release::{Layout, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job};
 use driftnet_transfer as transfer;
 
+pub(crate) use self::{encode_cache::EncodeCache, sending::Transfer, vouching::Vouching};
 use self::{
     owners::Owners,
     priority::{Priority, WantedStream},
     reassembly::Reassembly,
     verifying::Verifying,
 };
-pub(crate) use self::{sending::Transfer, vouching::Vouching};
 use crate::{
-    air::Interface,
+    air::Interfaces,
     context::Context,
     output::{Event, Outputs},
     wire::stream_id,
@@ -78,9 +78,14 @@ pub(crate) struct ChunkTable {
 }
 
 impl ChunkTable {
-    /// With `one_at_a_time`, no stream is asked for while a more urgent one is moving.
-    pub fn new(one_at_a_time: bool) -> Self {
-        Self { priority: Priority::new(one_at_a_time), ..Self::default() }
+    /// With `one_at_a_time`, no stream is asked for while a more urgent one is moving. Each of the `radios` brings
+    /// and sends chunks of its own, and so adds to the symbols that may be in memory.
+    pub fn new(one_at_a_time: bool, radios: usize) -> Self {
+        Self {
+            priority: Priority::new(one_at_a_time),
+            reassembly: Reassembly::new(radios),
+            ..Self::default()
+        }
     }
 
     pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
@@ -209,10 +214,10 @@ impl ChunkTable {
         self.is_serving = is_serving;
     }
 
-    /// Repeats any request for vouchers on this radio, while there is something to fetch.
-    pub fn ask_for_vouchers(&mut self, cx: &mut Context, interface: &mut Interface) {
+    /// Repeats any request for vouchers, while there is something to fetch.
+    pub fn ask_for_vouchers(&mut self, cx: &mut Context, interfaces: &mut Interfaces) {
         if !self.priority.streams().is_empty() {
-            self.verifying.remind(cx, interface);
+            self.verifying.remind(cx, interfaces);
         }
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use driftnet_base::ChunkId;
 use driftnet_release::{BitSet, BoatId, Code, SYMBOL_SIZE, Symbol, XorSet};
 
-/// Six chunks of a 45 MB delta, which is as many as a beacon can list, and a quarter of the daemon's 32 MB.
+/// For each radio: six chunks of a 45 MB delta, which is as many as a beacon can list, and a quarter of the daemon's 32 MB.
 const MAX_SYMBOLS: usize = 7_000_000 / SYMBOL_SIZE;
 
 /// Each set of chunks that must be XORed out of a chunk's symbols costs an encoding. One more displaces the set with the fewest.
@@ -17,6 +17,7 @@ pub(super) struct Reassembly {
     partials: BTreeMap<ChunkId, Partial>,
     /// The symbols in all partials, including those being decoded.
     total: usize,
+    most: usize,
 }
 
 struct Partial {
@@ -30,6 +31,10 @@ struct Partial {
 }
 
 impl Reassembly {
+    pub fn new(radios: usize) -> Self {
+        Self { most: MAX_SYMBOLS * radios, ..Self::default() }
+    }
+
     pub fn count(&self, chunk: ChunkId) -> u16 {
         self.partials.get(&chunk).map_or(0, |partial| partial.symbols.len() as u16)
     }
@@ -40,7 +45,7 @@ impl Reassembly {
 
     /// Whether so many `symbols` fit, while these chunks stay.
     pub fn has_room_beside(&self, chunks: impl Iterator<Item = ChunkId>, symbols: u16) -> bool {
-        chunks.map(|chunk| self.count(chunk)).chain([symbols]).map(usize::from).sum::<usize>() <= MAX_SYMBOLS
+        chunks.map(|chunk| self.count(chunk)).chain([symbols]).map(usize::from).sum::<usize>() <= self.most
     }
 
     /// Returns the chunk's symbols once there are enough. The chunk then takes no more until some are removed. `xor`
@@ -53,7 +58,7 @@ impl Reassembly {
         signer: Option<BoatId>,
         code: impl Fn() -> Code,
     ) -> Option<Vec<Symbol>> {
-        if self.total >= MAX_SYMBOLS {
+        if self.total >= self.most {
             self.remove(self.least_useful(chunk)?);
         }
         let partial = self.partials.entry(chunk).or_insert_with(|| Partial::new(code()));

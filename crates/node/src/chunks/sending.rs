@@ -18,10 +18,10 @@ use crate::{
     wire::Message,
 };
 
+/// There is one for each radio.
 pub(crate) struct Transfer {
     pub strategy: Box<dyn Strategy>,
     pub counters: Counters,
-    pub cache: EncodeCache,
     pub vouching: Vouching,
     /// The strategy has a generator of its own, so that a change to the strategy does not alter what the rest of the
     /// node draws.
@@ -30,7 +30,7 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     pub fn new(strategy: Box<dyn Strategy>, vouching: Vouching, rng: Rng) -> Self {
-        Self { strategy, counters: Counters::default(), cache: EncodeCache::default(), vouching, rng }
+        Self { strategy, counters: Counters::default(), vouching, rng }
     }
 
     pub fn handle(
@@ -39,9 +39,10 @@ impl Transfer {
         interface: &mut Interface,
         out: &mut Outputs,
         table: &mut ChunkTable,
+        cache: &mut EncodeCache,
         input: Input,
     ) {
-        self.call(cx, interface, out, table, |strategy, cx| strategy.handle(cx, input));
+        self.call(cx, interface, out, (table, cache), |strategy, cx| strategy.handle(cx, input));
     }
 
     pub fn poll(
@@ -50,8 +51,9 @@ impl Transfer {
         interface: &mut Interface,
         out: &mut Outputs,
         table: &mut ChunkTable,
+        cache: &mut EncodeCache,
     ) {
-        self.call(cx, interface, out, table, |strategy, cx| strategy.poll(cx));
+        self.call(cx, interface, out, (table, cache), |strategy, cx| strategy.poll(cx));
     }
 
     fn call(
@@ -59,12 +61,12 @@ impl Transfer {
         cx: &mut Context,
         interface: &mut Interface,
         out: &mut Outputs,
-        table: &mut ChunkTable,
+        (table, cache): (&mut ChunkTable, &mut EncodeCache),
         call: impl FnOnce(&mut dyn Strategy, &mut transfer::Context),
     ) {
-        let Self { strategy, counters, cache, vouching, rng } = self;
+        let Self { strategy, counters, vouching, rng } = self;
         let position = cx.position();
-        let is_wary = cx.prover.is_wary(cx.now);
+        let is_wary = cx.prover.is_wary(cx.now, interface.number);
         let (now, id) = (cx.now, cx.id);
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };

@@ -17,7 +17,7 @@ use super::timers::{
     VOUCHER_REQUEST_INTERVAL,
 };
 use crate::{
-    air::{Class, Interface},
+    air::{Class, Interface, Interfaces},
     context::Context,
     output::{Event, Outputs},
     wire::Message,
@@ -67,10 +67,10 @@ impl Verifying {
     }
 
     /// Call now and then, while anything is wanted.
-    pub fn remind(&mut self, cx: &mut Context, interface: &mut Interface) {
+    pub fn remind(&mut self, cx: &mut Context, interfaces: &mut Interfaces) {
         if self.is_on(cx.now) && cx.now >= self.remind_at {
             self.remind_at = cx.now + VOUCHER_REQUEST_INTERVAL;
-            interface.send(cx, Class::Advert, None, &[Message::WantVouchers]);
+            interfaces.iter_mut().for_each(|it| it.send(cx, Class::Advert, None, &[Message::WantVouchers]));
         }
     }
 
@@ -111,10 +111,10 @@ impl Verifying {
     }
 
     /// A symbol was wrong. Returns whether this boat was trusting until now.
-    pub fn raise(&mut self, cx: &mut Context, interface: &mut Interface) -> bool {
+    pub fn raise(&mut self, cx: &mut Context, interfaces: &mut Interfaces) -> bool {
         let was_trusting = !self.is_on(cx.now);
         if was_trusting {
-            interface.send(cx, Class::Control, None, &[Message::WantVouchers]);
+            interfaces.iter_mut().for_each(|it| it.send(cx, Class::Control, None, &[Message::WantVouchers]));
         }
         self.until = cx.now + VERIFYING_PERIOD;
         was_trusting

@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{RadioKind, Recent, Rng, Time, TokenBucket, seconds};
+use driftnet_base::{RadioKind, RadioNumber, Recent, Rng, Time, TokenBucket, seconds};
 use driftnet_release::{BoatId, FleetId, Public, Secret, Trust, role};
 
 use super::timers;
@@ -38,11 +38,18 @@ pub(crate) struct Prover {
     serial: Option<u64>,
     /// The tag of this station's missing-report list.
     pub list: Option<u16>,
-    /// The longest that this station stays wary. It is zero on links, where no boat steers any transfer but its own.
+    /// The longest that this station stays wary. It is zero if all its radios are links.
     wary_for: Duration,
     wary_until: Time,
     /// The neighbours' keys. Only licensed stations can be here.
     keys: BTreeMap<BoatId, Public<role::Boat>>,
+    radios: [Audience; RadioNumber::MOST],
+}
+
+/// What is kept for each radio.
+struct Audience {
+    /// Talk is never signed on links, where no boat steers any transfer but its own.
+    is_channel: bool,
     /// The latest serial number from each start of each neighbour, so that its old words cannot be said again. Only licensed
     /// stations can be here, and none can push out another's.
     starts: BTreeMap<BoatId, Recent<NeighbourStart, STARTS_KEPT>>,
@@ -68,25 +75,36 @@ pub(crate) enum Proven {
 }
 
 impl Prover {
-    pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId, radio: RadioKind) -> Self {
+    pub fn new(
+        key: Secret<role::Boat>,
+        licence: Bytes,
+        fleet: FleetId,
+        kinds: &[(RadioNumber, RadioKind)],
+    ) -> Self {
+        let radios: [_; RadioNumber::MOST] = std::array::from_fn(|index| Audience {
+            is_channel: kinds
+                .iter()
+                .any(|&(radio, kind)| radio.index() == index && kind == RadioKind::Channel),
+            starts: BTreeMap::new(),
+            strangers: Recent::default(),
+            is_asked_for_licence: false,
+            air_for_licence: TokenBucket::new(timers::LICENCE_BURST),
+        });
         Self {
             key,
             licence,
             fleet,
             serial: None,
             list: None,
-            wary_for: if radio == RadioKind::Channel { timers::WARY_TIME } else { Duration::ZERO },
+            wary_for: if radios.iter().any(|it| it.is_channel) { timers::WARY_TIME } else { Duration::ZERO },
             wary_until: Time::default(),
             keys: BTreeMap::new(),
-            starts: BTreeMap::new(),
-            strangers: Recent::default(),
-            is_asked_for_licence: false,
-            air_for_licence: TokenBucket::new(timers::LICENCE_BURST),
+            radios,
         }
     }
 
-    pub fn is_wary(&self, now: Time) -> bool {
-        now < self.wary_until
+    pub fn is_wary(&self, now: Time, radio: RadioNumber) -> bool {
+        now < self.wary_until && self.radios[radio.index()].is_channel
     }
 
     pub fn turn_wary(&mut self, now: Time) {
@@ -102,29 +120,38 @@ impl Prover {
     }
 
     /// About how many bytes a proof adds to these messages, or `None` if they need none.
-    pub fn adds(&self, now: Time, messages: &[Message]) -> Option<usize> {
+    pub fn adds(&self, now: Time, radio: RadioNumber, messages: &[Message]) -> Option<usize> {
         if messages.iter().any(Message::needs_a_proof) {
             Some(LONG_PROOF)
         } else {
-            (self.is_wary(now) && messages.iter().any(Message::can_be_signed)).then_some(SHORT_PROOF)
+            (self.is_wary(now, radio) && messages.iter().any(Message::can_be_signed)).then_some(SHORT_PROOF)
         }
     }
 
     /// Adds a proof, if there is room. `is_air_scarce` says that frames must fit in control slots.
-    pub fn prove(&mut self, now: Time, rng: &mut Rng, messages: &mut Vec<Message>, is_air_scarce: bool) {
+    pub fn prove(
+        &mut self,
+        now: Time,
+        radio: RadioNumber,
+        rng: &mut Rng,
+        messages: &mut Vec<Message>,
+        is_air_scarce: bool,
+    ) {
         let serial = if messages.iter().any(Message::is_rationed) { self.next_serial(rng) } else { 0 };
-        let strangers = Vec::from_iter(take(&mut self.strangers).iter().copied());
+        let audience = &mut self.radios[radio.index()];
+        let strangers = Vec::from_iter(take(&mut audience.strangers).iter().copied());
         // A stranger probably lacks this station's licence too.
-        let is_wanted = take(&mut self.is_asked_for_licence) || !strangers.is_empty() && !is_air_scarce;
+        let is_wanted = take(&mut audience.is_asked_for_licence) || !strangers.is_empty() && !is_air_scarce;
         let shows_licence = messages.iter().any(Message::needs_a_proof)
-            || is_wanted && self.air_for_licence.take(now, timers::LICENCE_INTERVAL);
+            || is_wanted && audience.air_for_licence.take(now, timers::LICENCE_INTERVAL);
         let licence = if shows_licence { self.licence.clone() } else { Bytes::new() };
-        if self.is_wary(now) {
+        if self.is_wary(now, radio) {
             // Each hop takes off a second, or the time in flight would keep a fleet wary for ever.
             let seconds = (self.wary_until - now).as_secs().saturating_sub(1) as u16;
             messages.push(Message::Wary { seconds });
         }
-        messages.push(Message::Proof(Proof::new(messages, serial, &self.key, licence, self.fleet)));
+        messages
+            .push(Message::Proof(Proof::for_radio(radio, messages, serial, &self.key, licence, self.fleet)));
         messages.extend((!strangers.is_empty()).then_some(Message::WantLicences(strangers)));
         while !wire::fits(messages) {
             messages.pop();
@@ -141,6 +168,7 @@ impl Prover {
     pub fn check(
         &mut self,
         now: Time,
+        radio: RadioNumber,
         trust: &Trust,
         own: BoatId,
         from: BoatId,
@@ -150,7 +178,9 @@ impl Prover {
         let Some(proof) = proof else { return Proven::Nothing };
         for message in messages {
             match message {
-                Message::WantLicences(boats) => self.is_asked_for_licence |= boats.contains(&own),
+                Message::WantLicences(boats) => {
+                    self.radios[radio.index()].is_asked_for_licence |= boats.contains(&own)
+                }
                 // Any captured boat could sign this, so it needs no proof.
                 &Message::Wary { seconds: left } => {
                     self.wary_until = self.wary_until.max(now + seconds(left.into()).min(self.wary_for));
@@ -165,33 +195,37 @@ impl Prover {
             }
             self.keys.insert(from, licence.key);
         }
-        if self.adds(now, messages).is_none() {
+        if self.adds(now, radio, messages).is_none() {
             return Proven::Nothing;
         }
-        self.strangers.take(|&boat| boat == from);
-        if !self.keys.get(&from).is_some_and(|key| proof.is_by(key, messages, trust.fleet())) {
-            self.strangers.push(from);
+        let audience = &mut self.radios[radio.index()];
+        audience.strangers.take(|&boat| boat == from);
+        if !self.keys.get(&from).is_some_and(|key| proof.is_by(key, radio, messages, trust.fleet())) {
+            audience.strangers.push(from);
             return Proven::Nothing;
         }
-        let is_newest = messages.iter().any(Message::is_rationed) && self.advance(from, proof.serial);
+        let is_newest =
+            messages.iter().any(Message::is_rationed) && audience.advance(self.list, from, proof.serial);
         if is_newest { Proven::SenderAndOrder } else { Proven::Sender }
     }
 
     /// Whether a message counts, in a frame of which so much is `proven`.
-    pub fn heeds(&self, now: Time, proven: Proven, message: &Message) -> bool {
+    pub fn heeds(&self, now: Time, radio: RadioNumber, proven: Proven, message: &Message) -> bool {
         match proven {
-            Proven::Nothing => self.adds(now, std::slice::from_ref(message)).is_none(),
+            Proven::Nothing => self.adds(now, radio, std::slice::from_ref(message)).is_none(),
             Proven::Sender => !message.is_rationed(),
             Proven::SenderAndOrder => true,
         }
     }
+}
 
-    /// Notes a neighbour's serial number, and returns whether it is new.
-    fn advance(&mut self, from: BoatId, serial: u64) -> bool {
+impl Audience {
+    /// Notes a neighbour's serial number, and returns whether it is new. `list` is the tag of this station's list.
+    fn advance(&mut self, list: Option<u16>, from: BoatId, serial: u64) -> bool {
         let starts = self.starts.entry(from).or_default();
         let last = starts.take(|last| last.serial.abs_diff(serial) < ONE_START);
         let is_new = last.as_ref().is_none_or(|last| last.serial < serial);
-        let is_current = is_new && self.list == Some(serial as u16);
+        let is_current = is_new && list == Some(serial as u16);
         starts.iter_mut().for_each(|other| other.is_over |= is_current);
         let is_over = !is_current && last.as_ref().is_some_and(|last| last.is_over);
         starts.push(NeighbourStart { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });

@@ -29,7 +29,8 @@ impl Node {
 
     /// A boat with an uplink is one hop from shore, wherever it is.
     pub fn set_uplink(&mut self, has_uplink: bool) {
-        self.interface.neighbours.set_uplink(has_uplink);
+        self.interfaces.iter_mut().for_each(|it| it.neighbours.set_uplink(has_uplink));
+        self.interfaces.count_hops();
         self.router.relay.is_home = has_uplink;
     }
 
@@ -52,7 +53,7 @@ impl Node {
 
     /// With an uplink, turns the reports that wait for the radio into [`Notice::Report`]s.
     pub fn hand_over_reports(&mut self) {
-        self.router.relay.hand_over(&self.cx, &self.interface, &mut self.out);
+        self.router.relay.hand_over(&self.cx, self.interfaces.homeward(), &mut self.out);
     }
 
     /// Takes a report that another station heard.
@@ -80,7 +81,7 @@ impl Node {
     pub fn hear_adverts(&mut self, now: Time, peer: BoatId, mut adverts: Vec<RouteAdvert>) {
         self.cx.now = now;
         let is_ashore = self.id().is_shore() && peer.is_shore();
-        let further = if is_ashore || self.interface.neighbours.contains(peer) { 0 } else { UPLINK_HOPS };
+        let further = if is_ashore || self.interfaces.neighbour(peer).is_some() { 0 } else { UPLINK_HOPS };
         for advert in &mut adverts {
             advert.hops = advert
                 .hops
@@ -88,7 +89,7 @@ impl Node {
                 .map(|hops| hops.saturating_add(further));
         }
         self.with_each_track(|track, shared| {
-            track.search.handle(shared.cx, shared.interface, shared.ledger, peer, &adverts)
+            track.search.handle(shared.cx, shared.interfaces, shared.ledger, peer, &adverts)
         });
     }
 

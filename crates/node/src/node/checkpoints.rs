@@ -7,7 +7,7 @@ use driftnet_store::Contents;
 
 use super::Node;
 use crate::{
-    air::Class,
+    air::{Class, Interfaces},
     checkpoints::{Copies, Newest, RollCalls, Voice},
     wire::{self, Message, RollCall},
 };
@@ -21,9 +21,16 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(now: Time, id: BoatId, trust: &Trust, contents: &Contents, seed: u64) -> Self {
+    pub fn new(
+        now: Time,
+        id: BoatId,
+        interfaces: &Interfaces,
+        trust: &Trust,
+        contents: &Contents,
+        seed: u64,
+    ) -> Self {
         let mut rng = Rng::with_seed(!seed);
-        let mut newest = Newest::new(id, trust, rng.fork());
+        let mut newest = Newest::new(id, interfaces, trust, rng.fork());
         contents.shores_checkpoint.iter().flatten().for_each(|signed| _ = newest.take(now, trust, signed));
         Self {
             newest,
@@ -59,9 +66,14 @@ impl Node {
         self.review_checkpoints();
     }
 
-    /// Takes a checkpoint from a neighbour or a peer.
+    /// Takes a checkpoint from a peer.
     pub fn hear_checkpoint(&mut self, from: BoatId, signed: &Bytes) {
-        if self.checkpoints.newest.hear(&self.cx, self.ledgers.trust(), from, signed) {
+        self.hear_checkpoint_on(0, from, signed);
+    }
+
+    fn hear_checkpoint_on(&mut self, place: usize, from: BoatId, signed: &Bytes) {
+        if self.checkpoints.newest.hear(&self.cx, &self.interfaces[place], self.ledgers.trust(), from, signed)
+        {
             self.review_at = self.cx.now;
         }
     }
@@ -90,33 +102,31 @@ impl Node {
         let (Checkpoints { newest, roll_calls, .. }, trust) = (&mut self.checkpoints, self.ledgers.trust());
         if !self.cx.id.is_shore() {
             let voice = Voice { boat: self.cx.id, key: &self.key, licence: &self.licence };
-            roll_calls.hear(self.cx.now, &self.interface, trust, newest, &voice, heard);
+            roll_calls.hear(self.cx.now, &self.interfaces, trust, newest, &voice, heard);
         } else if roll_calls.hear_answer(trust, newest, heard) {
             self.review_at = self.cx.now;
         }
     }
 
     /// Takes every message from the air.
-    pub(super) fn overhear_for_checkpoints(&mut self, from: BoatId, message: &Message) {
+    pub(super) fn overhear_for_checkpoints(&mut self, place: usize, from: BoatId, message: &Message) {
         match message {
-            Message::Checkpoint(signed) => self.hear_checkpoint(from, signed),
+            Message::Checkpoint(signed) => self.hear_checkpoint_on(place, from, signed),
             Message::RollCall(heard) => self.hear_roll_call(heard),
             Message::Hello(_) => {
-                return self
-                    .checkpoints
-                    .roll_calls
-                    .note_neighbours(self.cx.now, self.interface.neighbours.count());
+                let heard = self.interfaces.iter().map(|it| it.neighbours.count()).sum();
+                return self.checkpoints.roll_calls.note_neighbours(self.cx.now, heard);
             }
             _ => return,
         }
         let size = wire::size(std::slice::from_ref(message));
-        self.interface.egress.overheard(self.cx.now, Class::Witness, size);
+        self.interfaces[place].egress.overheard(self.cx.now, Class::Witness, size);
     }
 
     pub(super) fn poll_checkpoints(&mut self) {
         let Checkpoints { newest, roll_calls, .. } = &mut self.checkpoints;
-        newest.poll(&mut self.cx, &mut self.interface);
-        roll_calls.poll(&mut self.cx, &mut self.interface, newest);
+        self.interfaces.iter_mut().for_each(|interface| newest.poll(&mut self.cx, interface));
+        roll_calls.poll(&mut self.cx, &mut self.interfaces, newest);
     }
 
     pub(super) fn review_checkpoints(&mut self) {

@@ -1,7 +1,7 @@
 //! What shore needs of its node, beyond what a boat's driver does.
 
 use bytes::Bytes;
-use driftnet_base::{Radio, Rng, Time};
+use driftnet_base::{Radio, RadioNumber, Rng, Time};
 use driftnet_release::{BitSet, MissingList, Question, Record, Release, Secret, Stamp, Verified, role};
 use driftnet_store::Noted;
 
@@ -43,8 +43,13 @@ impl Node {
         &self.key
     }
 
+    /// The first radio, which every station has.
     pub fn radio(&self) -> Radio {
-        self.interface.radio
+        self.interfaces[0].radio
+    }
+
+    pub fn radios(&self) -> impl Iterator<Item = (RadioNumber, Radio)> {
+        self.interfaces.iter().map(|it| (it.number, it.radio))
     }
 
     /// Whether the release is built here, or can be built with nothing more from the air.
@@ -113,12 +118,12 @@ impl Node {
 
     /// Whether a release is moving within earshot.
     pub fn hears_a_transfer(&self) -> bool {
-        self.interface.egress.is_busy(self.cx.now)
+        self.interfaces.iter().any(|it| it.egress.is_busy(self.cx.now))
     }
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.router.flood.handle_list(&mut self.cx, &mut self.interface, &self.ledgers, signed);
+        self.router.flood.handle_list(&mut self.cx, &mut self.interfaces, &self.ledgers, signed);
     }
 
     /// The stamp of the latest question that this node has heard, which the next must exceed.
@@ -130,7 +135,7 @@ impl Node {
     pub fn ask(&mut self, stamp: Stamp, asked: BitSet) {
         let trust = self.ledgers.trust();
         let signed = Question { stamp, asked, licence: self.licence.clone() }.sign(&self.key, trust);
-        self.router.questions.handle(&mut self.cx, &mut self.interface, trust, &signed);
+        self.router.questions.handle(&mut self.cx, &mut self.interfaces, trust, &signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.

@@ -12,18 +12,18 @@ use crate::{track::Activity, wire::Digest};
 impl Node {
     /// `None` if no neighbour claims to have a way. Only [`has_answer`](Self::has_answer) is proof of one.
     pub fn hops_to_shore(&self) -> Option<u8> {
-        Some(self.router.relay.hops(&self.cx, &self.interface)).filter(|&hops| hops < UNREACHABLE)
+        Some(self.router.relay.hops(&self.cx, self.interfaces.homeward())).filter(|&hops| hops < UNREACHABLE)
     }
 
     /// The neighbours that may reach shore only through this boat. A gateway that has none names every neighbour that has a
     /// way to shore, since an answer over its uplink says nothing of its radio.
     pub fn dependants(&self) -> Vec<BoatId> {
-        let neighbours = &self.interface.neighbours;
         let from = |least| {
-            let in_contact = neighbours.iter().filter(|(_, it)| (least..UNREACHABLE).contains(&it.hops));
+            let in_contact =
+                self.interfaces.neighbours().filter(|(_, it)| (least..UNREACHABLE).contains(&it.hops));
             Vec::from_iter(in_contact.map(|(boat, _)| boat))
         };
-        let behind = from(neighbours.hops() + 1);
+        let behind = from(self.interfaces.homeward().neighbours.hops() + 1);
         if behind.is_empty() && self.router.relay.is_home { from(0) } else { behind }
     }
 

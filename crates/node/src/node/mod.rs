@@ -5,6 +5,7 @@ mod checkpoints;
 mod for_shore;
 mod handover;
 mod leftovers;
+mod radios;
 mod records;
 mod saving;
 mod second;
@@ -19,21 +20,22 @@ mod tracks;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{Position, Radio, Time};
+use driftnet_base::{Position, Time};
 use driftnet_release::{BoatId, FrameKey, Part, Record, Release, Secret, TrackName, Verified, role};
 use driftnet_store::{Contents, Done, JobError};
-use driftnet_transfer::{Input, Strategy, SymbolId};
 
-pub use self::status::{ReleaseStatus, Status};
+pub use self::{
+    radios::RadioSetup,
+    status::{RadioStatus, ReleaseStatus, Status},
+};
 use self::{records::announce, second::SecondPlace, service::ServiceKeeper, spares::Spares};
 use crate::{
-    air::Interface,
-    chunks::{ChunkTable, Transfer, Vouching},
-    context::{Context, Proven, Prover},
+    air::{Interface, Interfaces},
+    chunks::{ChunkTable, EncodeCache, Transfer, Vouching},
+    context::{Context, Prover},
     instructions::{BoatsHold, LogSender},
     ledger::{Ledger, Ledgers},
     output::{Notice, Output, Outputs},
-    reports::Reporter,
     retention::Retention,
     routing::Router,
     saves::{Save, Saves, Urgency},
@@ -41,7 +43,7 @@ use crate::{
     sync::{Gossip, Witnesses},
     timers,
     track::Track,
-    wire::{self, Body, Frame, Keyring, Message},
+    wire::{self, Keyring, Message},
 };
 
 pub struct Settings {
@@ -51,9 +53,8 @@ pub struct Settings {
     pub licence: Bytes,
     /// The fleet's first frame key. Its replacements come in amendments.
     pub frame_key: FrameKey,
-    pub radio: Radio,
-    /// From [`Config::build`](driftnet_transfer::Config::build).
-    pub strategy: Box<dyn Strategy>,
+    /// In the order of their numbers. A station may lack any but the first.
+    pub radios: Vec<RadioSetup>,
     /// How often to run the `health` command of each track that has one.
     pub sample_every: BTreeMap<TrackName, Duration>,
     pub retention: Retention,
@@ -68,14 +69,16 @@ pub struct Settings {
 /// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
 pub struct Node {
     cx: Context,
-    interface: Interface,
+    interfaces: Interfaces,
     out: Outputs,
     key: Secret<role::Boat>,
     licence: Bytes,
     ledgers: Ledgers,
     gossip: Gossip,
     table: ChunkTable,
-    transfer: Transfer,
+    cache: EncodeCache,
+    /// By the place of each radio.
+    transfers: Vec<Transfer>,
     /// One for each of the ledgers. The default track is first.
     tracks: Vec<Track>,
     sample_every: BTreeMap<TrackName, Duration>,
@@ -106,14 +109,11 @@ pub struct Node {
 
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
-        let prover = Prover::new(
-            settings.key.clone(),
-            settings.licence.clone(),
-            contents.trust.fleet(),
-            settings.radio.kind,
-        );
+        let kinds = Vec::from_iter(settings.radios.iter().map(|it| (it.number, it.radio.kind)));
+        let prover =
+            Prover::new(settings.key.clone(), settings.licence.clone(), contents.trust.fleet(), &kinds);
         let mut cx = Context::new(settings.id, &settings.frame_key, prover, settings.seed, now);
-        let interface = Interface::new(&mut cx, settings.radio);
+        let interfaces = Interfaces::new(&mut cx, settings.radios.iter().map(|it| (it.number, it.radio)));
         let at_shore = settings.id.is_shore();
         let boot = if at_shore { cx.rng.u32(1..) } else { cx.rng.u16(..).into() };
         let second = SecondPlace::new(now, &contents, at_shore);
@@ -124,12 +124,16 @@ impl Node {
         for summary in contents.of_each_track().filter_map(|track| track.latest_summary.clone()) {
             ledgers.of_mut(summary.track()).pass_on(summary);
         }
-        let table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
-        let vouching = Vouching::new(cx.rng.fork());
+        let one_at_a_time = settings.radios.iter().any(|it| it.strategy.moves_one_stream_at_a_time());
+        let vouchings = interfaces.each(|_| Vouching::new(cx.rng.fork()));
         let witnesses = Witnesses::new(&mut cx, settings.key.clone(), settings.licence.clone());
         let mut node = Self {
-            gossip: Gossip::new(&mut cx, &interface, &ledgers, witnesses),
-            transfer: Transfer::new(settings.strategy, vouching, cx.rng.fork()),
+            gossip: Gossip::new(&mut cx, &interfaces, &ledgers, witnesses),
+            transfers: (settings.radios.into_iter().zip(vouchings))
+                .map(|(setup, vouching)| Transfer::new(setup.strategy, vouching, cx.rng.fork()))
+                .collect(),
+            table: ChunkTable::new(one_at_a_time, interfaces.len()),
+            cache: EncodeCache::new(interfaces.len()),
             tracks: Vec::new(),
             sample_every: settings.sample_every,
             retention: settings.retention,
@@ -137,10 +141,11 @@ impl Node {
             has_gateway: false,
             peer_digests: Vec::new(),
             submissions: Submissions::default(),
-            router: Router::new(&mut cx),
+            router: Router::new(&mut cx, &interfaces),
             checkpoints: checkpoints::Checkpoints::new(
                 now,
                 settings.id,
+                &interfaces,
                 ledgers.trust(),
                 &contents,
                 settings.seed,
@@ -160,10 +165,9 @@ impl Node {
             key: settings.key,
             licence: settings.licence,
             cx,
-            interface,
+            interfaces,
             out: Outputs::default(),
             ledgers,
-            table,
         };
         contents.of_each_track().for_each(|contents| node.add_track(contents));
         // The last run may have been killed after it saved a record, and before it logged that.
@@ -185,133 +189,56 @@ impl Node {
         node
     }
 
-    /// Call for each frame from the air.
-    pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
-        self.cx.now = now;
-        let from = frame.sender;
-        // A frame in this boat's own name is a copy or a forgery.
-        if from == self.cx.id {
-            return self.cx.prover.turn_wary(now);
-        }
-        self.gossip.waking.heard_a_station(now);
-        let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
-        self.interface.egress.heard(now, len, is_symbol);
-        self.tell_strategy(Input::Frame { from, len, is_symbol });
-        match &frame.body {
-            Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
-                self.interface.egress.saw_symbol(now);
-                let of = self.table.handle_symbol(
-                    &mut self.cx,
-                    &mut self.interface,
-                    &mut self.out,
-                    from,
-                    *chunk,
-                    symbol,
-                );
-                let symbol = SymbolId {
-                    chunk: *chunk,
-                    xor: symbol.xor,
-                    number: symbol.number,
-                    is_floor: frame.is_floor,
-                };
-                self.tell_strategy(Input::Symbol { from, symbol, of });
-            }
-            Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
-                self.interface.heard(&self.cx, frame, messages);
-                let proven = self.cx.prover.check(now, self.ledgers.trust(), self.cx.id, from, messages);
-                self.keyring()
-                    .heeded(frame, messages)
-                    .for_each(|message| self.handle_message(from, proven, message));
-                if self.tracks.iter().any(Track::is_in_a_hurry)
-                    && Reporter::has_way(&self.cx, &self.interface, &self.router)
-                {
-                    // The boats behind this one may be as short of time, and need its way to shore.
-                    self.gossip.greet_soon(&mut self.cx);
-                    self.review_at = now;
-                }
-            }
-            _ => {}
-        }
-        if now >= self.transfer.strategy.deadline() {
-            self.poll_strategy();
-        }
-    }
-
-    fn handle_message(&mut self, from: BoatId, proven: Proven, message: &Message) {
-        self.tracks.iter_mut().for_each(Track::note_company);
-        self.overhear_for_checkpoints(from, message);
-        let Self { cx, interface, out, ledgers, .. } = self;
-        match message {
-            _ if !cx.prover.heeds(cx.now, proven, message) => {}
-            Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
-            Message::Summary(signed) => self.hear_summary(signed),
-            Message::WantVouchers => self.transfer.vouching.asked(cx.now),
-            Message::Voucher(voucher) => self.table.handle_voucher(cx.now, out, from, voucher),
-            Message::Search(adverts) => self.with_each_track(|track, shared| {
-                track.search.handle(shared.cx, shared.interface, shared.ledger, from, adverts)
-            }),
-            _ => {
-                self.router.handle(cx, interface, out, ledgers, from, message);
-                if let Some(record) = self.gossip.handle(cx, interface, ledgers, from, message) {
-                    self.hear(record);
-                }
-                self.cross_if_ordered();
-            }
-        }
-    }
-
-    fn tell_strategy(&mut self, input: Input) {
-        self.transfer.handle(&mut self.cx, &mut self.interface, &mut self.out, &mut self.table, input);
-    }
-
-    fn poll_strategy(&mut self) {
-        self.transfer.poll(&mut self.cx, &mut self.interface, &mut self.out, &mut self.table);
-    }
-
     pub fn handle_timeout(&mut self, now: Time) {
         self.cx.now = now;
-        self.interface.poll(&self.cx);
+        self.interfaces.iter_mut().for_each(|interface| interface.poll(&self.cx));
+        self.interfaces.count_hops();
         if now >= self.gossip.deadline() {
-            let greeting = self.transfer.strategy.greeting(&self.interface.neighbours).map(Message::Transfer);
-            let greetings =
-                [self.router.gradient_advert(&self.cx, &self.interface)].into_iter().chain(greeting);
+            let greetings = |cx: &Context, interface: &Interface| {
+                let greeting = self.transfers[interface.place].strategy.greeting(&interface.neighbours);
+                [self.router.gradient_advert(cx, interface)]
+                    .into_iter()
+                    .chain(greeting.map(Message::Transfer))
+            };
             let installed: Vec<_> = self.tracks.iter().map(Track::installed).collect();
-            self.gossip.poll(&mut self.cx, &mut self.interface, &self.ledgers, &installed, greetings);
+            self.gossip.poll(&mut self.cx, &mut self.interfaces, &self.ledgers, &installed, greetings);
         }
         if now >= self.router.deadline() {
-            self.router.poll(&mut self.cx, &mut self.interface);
+            self.router.poll(&mut self.cx, &mut self.interfaces);
         }
         if now >= self.checkpoints.deadline() {
             self.poll_checkpoints();
         }
-        self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interface));
+        self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interfaces));
         if now >= self.review_at {
             self.review();
         }
-        if now >= self.transfer.strategy.deadline() {
-            self.poll_strategy();
+        for place in 0..self.transfers.len() {
+            if now >= self.transfers[place].strategy.deadline() {
+                self.poll_strategy(place);
+            }
         }
     }
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         self.cx.now = now;
-        let Self { cx, interface, out, table, .. } = self;
+        let Self { cx, interfaces, out, table, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
-                self.transfer.cache.fill(symbols);
-                return self.poll_strategy();
+                self.cache.fill(symbols);
+                return self.poll_strategies();
             }
             Done::Encode(chunk, Err(error)) => {
-                self.transfer.cache.fill(Vec::new());
+                self.cache.fill(Vec::new());
                 if matches!(error, JobError::Disk(_) | JobError::Unreadable { .. }) {
-                    self.transfer.cache.rest(now);
+                    self.cache.rest(now);
                 }
                 self.with_track(chunk.release.track(), |track, shared| {
                     track.handle_unreadable(shared, &chunk, &error)
                 });
             }
             Done::Assemble(chunk, result) => {
-                table.handle_assembled(cx, interface, out, &chunk, &result);
+                table.handle_assembled(cx, interfaces, out, &chunk, &result);
                 if result.is_ok() {
                     cx.gained_at = Some(now);
                 }
@@ -374,7 +301,7 @@ impl Node {
     pub fn send_log(&mut self, log: &[u8]) {
         self.log_sender.send(
             &self.cx,
-            &self.interface,
+            self.interfaces.homeward(),
             &mut self.router,
             log,
             &self.key,
@@ -406,7 +333,7 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let frame = self.interface.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
+        let frame = self.pop_frame();
         // A save comes last, so that it takes all that there is, and shore has added its notes.
         frame.or_else(|| self.out.pop()).or_else(|| self.saves.next_job(self.cx.now).map(Output::Job))
     }
@@ -414,12 +341,12 @@ impl Node {
     pub fn poll_timeout(&self) -> Time {
         let searches = self.tracks.iter().map(|track| track.search.deadline());
         searches
+            .chain(self.interfaces.iter().map(Interface::deadline))
+            .chain(self.transfers.iter().map(|it| it.strategy.deadline()))
             .fold(self.review_at, Time::min)
-            .min(self.interface.deadline())
             .min(self.gossip.deadline())
             .min(self.router.deadline())
             .min(self.checkpoints.deadline())
-            .min(self.transfer.strategy.deadline())
             .max(self.cx.now)
     }
 
@@ -438,14 +365,9 @@ impl Node {
         &self.ledgers
     }
 
-    /// The keys to give [`Frame::open`].
+    /// The keys to give [`Frame::open`](wire::Frame::open).
     pub fn keyring(&self) -> &Keyring {
         &self.cx.sealer.keyring
-    }
-
-    /// Call when a datagram for one neighbour had to go to all, at so many `addresses`.
-    pub fn note_sent_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
-        self.interface.egress.went_to_everyone(now, len, addresses);
     }
 
     /// Brings what the node does into line with what it knows.
@@ -456,7 +378,7 @@ impl Node {
         self.review_saves();
         self.review_second();
         self.review_spares();
-        self.gossip.try_to_wake(&self.cx, &self.interface, &self.ledgers);
+        self.gossip.try_to_wake(&self.cx, &self.interfaces, &self.ledgers);
         self.share_hold();
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
@@ -471,7 +393,7 @@ impl Node {
         }
         self.review_checkpoints();
         self.review_service();
-        self.poll_strategy();
+        self.poll_strategies();
         self.review_health();
     }
 
@@ -482,16 +404,16 @@ impl Node {
     }
 
     fn review_health(&mut self) {
-        self.router.relay.review(&mut self.cx, &self.interface);
+        self.router.relay.review(&mut self.cx, self.interfaces.homeward());
         if self.cx.id.is_shore() {
-            let has_neighbours = self.interface.neighbours.count() > 0 || self.has_gateway;
+            let has_neighbours = self.interfaces.has_neighbours() || self.has_gateway;
             self.out.notice(Notice::Reviewed {
                 has_neighbours,
-                in_doubt: self.gossip.in_doubt(&self.cx, &self.interface),
+                in_doubt: self.gossip.in_doubt(&self.cx, &self.interfaces),
             });
         }
         self.review_reports();
         self.report_split();
-        self.log_sender.review(&self.cx, &self.interface, &mut self.out, &self.router);
+        self.log_sender.review(&self.cx, self.interfaces.homeward(), &mut self.out, &self.router);
     }
 }

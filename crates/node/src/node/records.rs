@@ -170,7 +170,7 @@ impl Node {
         if let Content::Amendment(_) = record.content {
             self.cx.prover.forget_keys();
         }
-        self.gossip.learnt(&mut self.cx, &mut self.interface, &self.ledgers, record);
+        self.gossip.learnt(&mut self.cx, &mut self.interfaces, &self.ledgers, record);
         self.tell_tracks(record, forbids_more);
         if record.content.release().is_some() {
             self.cx.gained_at = Some(self.cx.now);
@@ -196,7 +196,7 @@ impl Node {
         let before = self.keyring().generation();
         self.cx.sealer.keyring.follow(self.ledgers.trust(), self.cx.id, &self.key);
         if self.keyring().generation() != before {
-            self.interface.neighbours.rekeyed();
+            self.interfaces.rekeyed();
         }
     }
 

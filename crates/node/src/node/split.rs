@@ -50,7 +50,7 @@ impl Node {
         // What a rotation on the old branch dropped may stand on this one.
         self.lapsed.retain(|old| self.ledgers.trust().verify(old.bytes.clone()).is_err());
         self.cx.sealer.keyring.forget_replacement();
-        self.interface.neighbours.rekeyed();
+        self.interfaces.rekeyed();
         for (at, record) in new.iter().enumerate() {
             let lapsed = if at + 1 == new.len() { mem::take(&mut left) } else { Vec::new() };
             self.act_on(record, lapsed, true);
@@ -62,7 +62,7 @@ impl Node {
     }
 
     pub(super) fn report_split(&mut self) {
-        let Self { cx, interface, router, .. } = self;
+        let (cx, interface, router) = (&self.cx, self.interfaces.homeward(), &mut self.router);
         let is_ashore = cx.id.is_shore();
         if (is_ashore || router.relay.has_way(cx, interface, PRIORITY))
             && self.gossip.split.take_report_due(cx.now)

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_base::Coordinates;
+use driftnet_base::{Coordinates, RadioKind, RadioNumber, UNREACHABLE};
 use driftnet_release::{BoatId, Description, Epoch, Label, Part, Release, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use crate::install::Stop;
+use crate::{air::Interface, install::Stop};
 
 /// A station's status. The fields about versions and the detector describe one track.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,12 +35,16 @@ pub struct Status {
     pub awake: bool,
     /// Why the second place cannot be used, while it cannot.
     pub second_place_error: Option<String>,
+    /// The stations in range of any radio.
     pub neighbours: u32,
     /// How many of those are boats.
     #[serde(default)]
     pub boats_in_range: u32,
     /// How many neighbours, and peers on the backhaul, have said that they hold the same records as this station.
     pub neighbours_in_step: u32,
+    /// In the order of their numbers. Empty from version 0.3.0 and earlier.
+    #[serde(default)]
+    pub radios: Vec<RadioStatus>,
     /// `None` without a recent fix.
     pub position: Option<Coordinates>,
     pub records: usize,
@@ -51,10 +55,28 @@ pub struct Status {
     pub shut_out: bool,
     /// The seconds that are left of any hold on activation, rounded up.
     pub held_for_s: u64,
-    /// How often the transfer strategy has noted each event, as `event` or `event.reason`. See docs/transfer.md.
+    /// How often the transfers of all radios have noted each event, as `event` or `event.reason`. See docs/transfer.md.
     pub transfer: BTreeMap<String, u64>,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RadioStatus {
+    pub number: RadioNumber,
+    pub kind: RadioKind,
+    pub neighbours: u32,
+    /// By this radio's neighbours, or an uplink. `None` if none of them claims a way.
+    pub hops_to_shore: Option<u8>,
+    /// Whether the station's reports leave by this radio.
+    pub carries_reports: bool,
+    /// The seconds since its last frame came. `None` if none has since the start.
+    pub silent_for_s: Option<u64>,
+    /// Whether a release is moving on it.
+    pub is_busy: bool,
+    /// The frames that it has heard which were made for another radio. Two radios are then bridged, or numbered
+    /// differently on some station.
+    pub strays: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,7 +115,7 @@ impl Node {
     /// How many neighbours last said that they have the same records as this station.
     pub fn neighbours_in_step(&self) -> usize {
         let digest = self.ledgers.digest().0;
-        self.interface.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
+        self.interfaces.neighbours().filter(|(_, it)| it.digest == digest).count()
     }
 
     fn peers_in_step(&self) -> usize {
@@ -103,9 +125,11 @@ impl Node {
     /// The track must be among [`Node::ledgers`].
     pub fn status_of(&self, name: TrackName) -> Status {
         let (track, trust) = (self.track(name), self.ledgers.trust());
-        let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
-            (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
-        };
+        let mut transfer = BTreeMap::new();
+        for (&(event, reason), count) in self.transfers.iter().flat_map(|it| it.counters.iter()) {
+            let name = if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") };
+            *transfer.entry(name).or_default() += count;
+        }
         Status {
             id: self.cx.id,
             track: name,
@@ -119,9 +143,10 @@ impl Node {
             stop: track.stop(),
             awake: self.gossip.awake() && self.gossip.is_sure(&self.cx, track.installed()),
             second_place_error: self.second.error.clone(),
-            neighbours: self.interface.neighbours.count() as u32,
-            boats_in_range: self.interface.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
+            neighbours: self.interfaces.neighbour_count() as u32,
+            boats_in_range: self.interfaces.neighbours().filter(|(id, _)| !id.is_shore()).count() as u32,
             neighbours_in_step: (self.neighbours_in_step() + self.peers_in_step()) as u32,
+            radios: self.interfaces.each(|it| self.describe_radio(it)),
             position: self.cx.position().map(|position| position.coordinates()),
             records: self.ledgers.records().count(),
             amendments: trust.changes().count(),
@@ -129,8 +154,21 @@ impl Node {
             shut_out: self.keyring().generation() < trust.generation()
                 && trust.shuts_out(self.cx.id, &self.key),
             held_for_s: track.held_for(self.cx.now).as_secs_f64().ceil() as u64,
-            transfer: self.transfer.counters.iter().map(counter).collect(),
+            transfer,
             releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
+        }
+    }
+
+    fn describe_radio(&self, interface: &Interface) -> RadioStatus {
+        RadioStatus {
+            number: interface.number,
+            kind: interface.radio.kind,
+            neighbours: interface.neighbours.count() as u32,
+            hops_to_shore: Some(interface.neighbours.direct_hops()).filter(|&hops| hops < UNREACHABLE),
+            carries_reports: interface.place == self.interfaces.homeward().place,
+            silent_for_s: interface.heard_at.map(|at| (self.cx.now - at).as_secs()),
+            is_busy: interface.egress.is_busy(self.cx.now),
+            strays: interface.strays,
         }
     }
 

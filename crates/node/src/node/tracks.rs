@@ -147,11 +147,11 @@ impl Node {
         name: TrackName,
         act: impl FnOnce(&mut Track, &mut Shared) -> T,
     ) -> T {
-        let Self { tracks, cx, interface, out, ledgers, gossip, table, router, .. } = self;
+        let Self { tracks, cx, interfaces, out, ledgers, gossip, table, router, .. } = self;
         let track = tracks.iter_mut().find(|track| track.name == name).expect(UNKNOWN);
         let ledger = ledgers.of(name).expect(UNKNOWN);
         out.on_track(name, |out| {
-            act(track, &mut Shared { cx, interface, out, ledgers, ledger, gossip, table, router })
+            act(track, &mut Shared { cx, interfaces, out, ledgers, ledger, gossip, table, router })
         })
     }
 }
@@ -169,7 +169,8 @@ impl Node {
 
     /// Begins a track, at the start or when its declaration is heard.
     pub(super) fn add_track(&mut self, contents: &Contents) {
-        let (name, cx, interface, out) = (contents.factory.track(), &self.cx, &self.interface, &mut self.out);
+        let (name, cx, interface, out) =
+            (contents.factory.track(), &self.cx, &self.interfaces[0], &mut self.out);
         let ledger = self.ledgers.of(name).expect("a track's ledger comes first");
         let reporter = (!cx.id.is_shore())
             .then(|| Reporter::new(cx.now, self.boot as u16, self.key.clone(), self.licence.clone()));
@@ -196,14 +197,14 @@ impl Node {
 
     /// Has each track plan its versions, and the transfer fetch what those plans need.
     pub(super) fn review_versions(&mut self) {
-        let Self { tracks, cx, interface, out, ledgers, gossip, table, router, transfer, .. } = self;
-        let (ledgers, model_cost) = (&*ledgers, transfer.strategy.model_cost());
+        let Self { tracks, cx, interfaces, out, ledgers, gossip, table, router, transfers, .. } = self;
+        let (ledgers, model_cost) = (&*ledgers, transfers[0].strategy.model_cost());
         let ledger_of = |track: &Track| ledgers.of(track.name).expect(UNKNOWN);
         let review = |track: &mut Track| {
             let ledger = ledger_of(track);
             out.on_track(track.name, |out| {
                 track.review_versions(
-                    &mut Shared { cx, interface, out, ledgers, ledger, gossip, table, router },
+                    &mut Shared { cx, interfaces, out, ledgers, ledger, gossip, table, router },
                     model_cost,
                 )
             })
@@ -219,9 +220,9 @@ impl Node {
         }
         let models: Vec<_> = tracks.iter().flat_map(|it| it.installed().servable(ledger_of(it))).collect();
         table.arrange(cx, out, wants, &on_disk, &models, gossip.awake());
-        table.ask_for_vouchers(cx, interface);
-        transfer.cache.keep_only(|stream| table.is_owned(stream));
-        transfer.handle(cx, interface, out, table, Input::Changed);
+        table.ask_for_vouchers(cx, interfaces);
+        self.cache.keep_only(|stream| table.is_owned(stream));
+        (0..self.transfers.len()).for_each(|place| self.tell_strategy(place, Input::Changed));
         self.with_each_track(Track::scrub);
     }
 

@@ -18,7 +18,7 @@ use super::{
     turns::Turns,
 };
 use crate::{
-    air::Interface,
+    air::Interfaces,
     chunks::ChunkTable,
     context::Context,
     install::{Activator, Installed},
@@ -138,7 +138,13 @@ impl Monitor {
     }
 
     /// Follows what the detector runs, takes a sample if one is due, and saves what has changed.
-    pub fn review(&mut self, cx: &Context, interface: &Interface, out: &mut Outputs, activator: &Activator) {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        interfaces: &Interfaces,
+        out: &mut Outputs,
+        activator: &Activator,
+    ) {
         let (now, running) = (cx.now, activator.running().map(|release| release.version));
         if let Some(version) = running.filter(|_| running != self.loaded) {
             self.logbook.note_load(now, version.0.into());
@@ -154,7 +160,7 @@ impl Monitor {
             self.step_back.note_no_way_back(now, version);
         }
         self.log_stepping_back(out);
-        self.listen_for_mates(cx, interface);
+        self.listen_for_mates(cx, interfaces);
         self.sampler.poll(now, out, activator, &self.logbook);
         self.save(now, out);
     }
@@ -172,11 +178,11 @@ impl Monitor {
         }
     }
 
-    fn listen_for_mates(&mut self, cx: &Context, interface: &Interface) {
+    fn listen_for_mates(&mut self, cx: &Context, interfaces: &Interfaces) {
         for &mate in self.logbook.group_mates() {
             // It takes a while to become a mate that can be missed, and then any frame shows that it is still there.
             let is_known = self.mates_heard.contains(mate);
-            if let Some(neighbour) = interface.neighbours.get(mate).filter(|it| is_known || it.has_stayed()) {
+            if let Some(neighbour) = interfaces.neighbour(mate).filter(|it| is_known || it.has_stayed()) {
                 self.mates_heard.insert(mate, neighbour.heard_at);
             }
         }

@@ -22,7 +22,7 @@ use super::{
     timers::{DIAGNOSIS_INTERVAL, FIRST_LIST_TIMEOUT, FIRST_REPEAT, FIRST_REQUEST_REPEAT, HEARTBEAT},
 };
 use crate::{
-    air::{Class, Interface},
+    air::{Class, Interface, Interfaces},
     context::Context,
     ledger::{Ledger, Ledgers},
     output::Outputs,
@@ -170,12 +170,13 @@ impl Reporter {
     pub fn report(
         &mut self,
         cx: &mut Context,
-        interface: &mut Interface,
+        interfaces: &mut Interfaces,
         (ledgers, ledger): (&Ledgers, &Ledger),
         router: &mut Router,
         monitor: &mut Monitor,
         (state, health): (State, Health),
     ) {
+        let interface = interfaces.homeward();
         let mut draft = Draft { state, health, logbook: &mut monitor.logbook, ledger };
         if let Some(list) = router.flood.list().filter(|list| list.stamp != self.clock_from) {
             self.clock_from = list.stamp;
@@ -209,10 +210,11 @@ impl Reporter {
         if self.flood_timer.runs_out(cx, interface, priority, &state, router.flood.last_page) {
             let report = self.write(cx, interface, router, &draft, false);
             let flooded = FloodedReport { licence: self.licence.clone(), report };
-            router.flood.handle_report(cx, interface, ledgers, &flooded);
+            router.flood.handle_report(cx, interfaces, ledgers, &flooded);
         }
         // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
         if let Some(stamp) = router.questions.take_owed(cx.now) {
+            let interface = interfaces.homeward();
             let report = self.sign(cx, interface, &draft, stamp, true);
             router.relay.post(cx, interface, Envelope { priority: Priority::Soon, report });
         }

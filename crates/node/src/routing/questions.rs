@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{Time, crowd};
+use driftnet_base::{RadioNumber, Time, crowd};
 use driftnet_release::{Generation, Question, Stamp, Trust};
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     timers::{ANSWER_SPACING, REMINDER_INTERVAL},
 };
 use crate::{
-    air::{Class, Interface, Turn, Wait},
+    air::{Class, Interface, Interfaces, Turn, Wait},
     context::Context,
     wire::{self, Message},
 };
@@ -28,11 +28,17 @@ pub(crate) struct Questions {
     /// The latest question and its rank. One that is heard after a revocation wins whatever its number, so a stolen
     /// shore cannot use the numbers up.
     held: Option<((Generation, Stamp), Bytes)>,
-    sends_left: u8,
-    turn: Turn,
+    /// By the place of each radio.
+    repeaters: [Repeater; RadioNumber::MOST],
     remind_from: Time,
     /// The question that this boat has yet to answer, and when it is to.
     owed: Option<(Stamp, Time)>,
+}
+
+#[derive(Default)]
+struct Repeater {
+    sends_left: u8,
+    turn: Turn,
 }
 
 impl Questions {
@@ -41,12 +47,12 @@ impl Questions {
         self.held.as_ref().map(|&((_, stamp), _)| stamp).unwrap_or_default()
     }
 
-    pub fn handle(&mut self, cx: &mut Context, interface: &mut Interface, trust: &Trust, bytes: &Bytes) {
+    pub fn handle(&mut self, cx: &mut Context, interfaces: &mut Interfaces, trust: &Trust, bytes: &Bytes) {
         let Ok(Question { stamp, .. }) = Question::claimed(bytes) else { return };
         let (rank, held) = ((trust.generation(), stamp), self.held.as_ref().map(|&(rank, _)| rank));
         if Some(rank) < held && cx.now >= self.remind_from {
-            self.remind_from = cx.now + interface.radio.stretched(REMINDER_INTERVAL);
-            self.send(cx, interface, 0);
+            self.remind_from = cx.now + interfaces.homeward().radio.stretched(REMINDER_INTERVAL);
+            self.send(cx, interfaces, 0);
         }
         if Some(rank) <= held || !wire::fits(&[Message::Question(bytes.clone())]) {
             return;
@@ -57,7 +63,7 @@ impl Questions {
             self.owed = Some((stamp, self.owed.map_or(at, |(_, earlier)| earlier)));
         }
         self.held = Some((rank, bytes.clone()));
-        self.send(cx, interface, 1);
+        self.send(cx, interfaces, 1);
     }
 
     /// The stamp that a report is to name now, in answer.
@@ -66,25 +72,29 @@ impl Questions {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        if self.sends_left == 0 { Time::NEVER } else { self.turn.deadline() }
+        let waiting = self.repeaters.iter().filter(|it| it.sends_left > 0);
+        waiting.map(|it| it.turn.deadline()).fold(Time::NEVER, Time::min)
     }
 
     pub(super) fn poll(&mut self, cx: &mut Context, interface: &mut Interface) {
-        let Some((_, bytes)) = self.held.as_ref().filter(|_| self.sends_left > 0) else { return };
-        if may_send(cx, interface, &mut self.turn, Class::Flood, Wait::ForSlot, bytes.len()) {
+        let Repeater { sends_left, turn } = &mut self.repeaters[interface.place];
+        let Some((_, bytes)) = self.held.as_ref().filter(|_| *sends_left > 0) else { return };
+        if may_send(cx, interface, turn, Class::Flood, Wait::ForSlot, bytes.len()) {
             interface.send(cx, Class::Flood, None, &[Message::Question(bytes.clone())]);
-            self.sends_left -= 1;
-            self.turn = next_turn(cx, interface, cx.now);
+            *sends_left -= 1;
+            *turn = next_turn(cx, interface, cx.now);
         }
     }
 
     /// A few stations of a neighbourhood send it again and again, and the rest `least` times.
-    fn send(&mut self, cx: &mut Context, interface: &mut Interface, least: u8) {
-        if self.sends_left == 0 {
-            let soon = interface.egress.spread(cx.now, Class::Flood);
-            self.turn = next_turn(cx, interface, soon);
+    fn send(&mut self, cx: &mut Context, interfaces: &mut Interfaces, least: u8) {
+        for (interface, Repeater { sends_left, turn }) in interfaces.iter_mut().zip(&mut self.repeaters) {
+            if *sends_left == 0 {
+                let soon = interface.egress.spread(cx.now, Class::Flood);
+                *turn = next_turn(cx, interface, soon);
+            }
+            let repeats = crowd::speaks(&mut cx.rng, ANSWERERS, interface.neighbours.count());
+            *sends_left = (*sends_left).max(if repeats { REPEATS } else { least });
         }
-        let repeats = crowd::speaks(&mut cx.rng, ANSWERERS, interface.neighbours.count());
-        self.sends_left = self.sends_left.max(if repeats { REPEATS } else { least });
     }
 }

@@ -7,7 +7,12 @@ use driftnet_base::{Neighbour, Recent, Time};
 use driftnet_release::{BoatId, Content, Epoch, Record, Release, TrackName};
 
 use super::{rollbacks, timers};
-use crate::{air::Interface, context::Context, ledger::Ledgers, wire::Digest};
+use crate::{
+    air::{Interface, Interfaces},
+    context::Context,
+    ledger::Ledgers,
+    wire::Digest,
+};
 
 const DIGESTS_KEPT: usize = 16;
 
@@ -85,18 +90,18 @@ impl Doubt {
         Digest(neighbour.digest) == ledgers.digest() && hash != rollbacks::hash(ledgers)
     }
 
-    pub fn any_differs_lately(&self, cx: &Context, interface: &Interface) -> bool {
+    pub fn any_differs_lately(&self, cx: &Context, interfaces: &Interfaces) -> bool {
         cx.now < self.hidden_until
-            || interface
-                .neighbours
+            || interfaces
                 .iter()
+                .flat_map(|it| it.neighbours.iter())
                 .any(|(_, it)| cx.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
     }
 
     /// Whether new rollbacks or amendments arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
-    pub fn is_behind(&self, cx: &Context, interface: &Interface, next: &Release) -> bool {
+    pub fn is_behind(&self, cx: &Context, interfaces: &Interfaces, next: &Release) -> bool {
         cx.now < self.expects_rollbacks_until(cx.now, next.track(), next.epoch).max(self.amended_until)
-            && (cx.now < self.hidden_until || interface.neighbours.iter().any(|(_, it)| self.differs(it)))
+            && (cx.now < self.hidden_until || interfaces.neighbours().any(|(_, it)| self.differs(it)))
     }
 
     fn expects_rollbacks_until(&self, now: Time, track: TrackName, epoch: Epoch) -> Time {

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftnet_base::{Time, UNREACHABLE, crowd};
+use driftnet_base::{Time, crowd};
 use driftnet_release::{BoatId, Secret, Testimony, role};
 
 use super::{rollbacks, timers};
 use crate::{
-    air::{Class, Interface},
+    air::{Class, Interface, Interfaces},
     context::Context,
     ledger::Ledgers,
     wire::{Digest, Message},
@@ -51,17 +51,19 @@ impl Witnesses {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface, ledgers: &Ledgers) {
+    pub fn poll(&mut self, cx: &mut Context, interfaces: &mut Interfaces, ledgers: &Ledgers) {
         if cx.now < self.deadline() {
             return;
         }
-        if !self.bear_out(ledgers) && interface.egress.is_ready(cx.now, Class::Witness) {
-            interface.send(
-                cx,
-                Class::Witness,
-                None,
-                &[Message::Hello(ledgers.digest()), Message::Challenge(self.challenge)],
-            );
+        for interface in interfaces.iter_mut() {
+            if !self.bear_out(ledgers) && interface.egress.is_ready(cx.now, Class::Witness) {
+                interface.send(
+                    cx,
+                    Class::Witness,
+                    None,
+                    &[Message::Hello(ledgers.digest()), Message::Challenge(self.challenge)],
+                );
+            }
         }
         self.ask_at =
             Some(cx.between(timers::CHALLENGE_INTERVAL * 3 / 4, timers::CHALLENGE_INTERVAL * 5 / 4));
@@ -71,17 +73,15 @@ impl Witnesses {
     pub fn answer(
         &self,
         cx: &mut Context,
-        interface: &mut Interface,
+        interfaces: &mut Interfaces,
         ledgers: &Ledgers,
-        asker: BoatId,
+        (place, asker): (usize, BoatId),
         challenge: u64,
     ) {
         // The way must not lead through the asker, which has been off.
-        let has_a_way = cx.id.is_shore()
-            || interface
-                .neighbours
-                .iter()
-                .any(|(boat, it)| boat != asker && it.hops < interface.neighbours.hops().min(UNREACHABLE));
+        let leads_home = |it: &Interface| it.neighbours.nearer().any(|boat| boat != asker);
+        let has_a_way = cx.id.is_shore() || interfaces.iter().any(leads_home);
+        let interface = &mut interfaces[place];
         if has_a_way
             && crowd::speaks(&mut cx.rng, ANSWERERS, interface.neighbours.count())
             && interface.egress.is_ready(cx.now, Class::Witness)

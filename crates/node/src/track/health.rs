@@ -42,16 +42,16 @@ impl Track {
         let Self { installed, activator, monitor: Some(monitor), reporter: Some(reporter), .. } = self else {
             return;
         };
-        let Shared { cx, interface, out, ledgers, ledger, gossip, table, router } = shared;
+        let Shared { cx, interfaces, out, ledgers, ledger, gossip, table, router } = shared;
         if self.only_relays {
             // That report would clear the boat of the rollback.
             if activator.suspicion(cx.now).is_none() {
-                reporter.report_as_relay(cx, interface, ledger, router);
+                reporter.report_as_relay(cx, interfaces.homeward(), ledger, router);
             }
             return monitor.save(cx.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;
-        monitor.review(cx, interface, out, activator);
+        monitor.review(cx, interfaces, out, activator);
         activator.running().into_iter().for_each(|running| reporter.note_running(out, running.version));
         // A report usually waits for the first load, or it would say only that nothing is known to run. But the version
         // on trial may restart the boat before then, time after time.
@@ -59,7 +59,7 @@ impl Track {
         let is_on_trial = || ledger.on_trial_for(cx.id).is_some_and(|(release, _)| last_ran == Some(release));
         let is_due = match activator.may_load() {
             _ if self.asking_since.is_some() => true,
-            _ if reporter.is_restarting() && Reporter::has_way(cx, interface, router) => true,
+            _ if reporter.is_restarting() && Reporter::has_way(cx, interfaces.homeward(), router) => true,
             true => !activator.is_at_first_load(cx.now),
             false => gossip.awake() && is_on_trial(),
         };
@@ -70,7 +70,7 @@ impl Track {
             let next = installed.targets(ledger, cx.id).next().map(|release| release.version);
             let bound_for = next.filter(|&next| next != state.newest);
             let health = Health { shore_hold: self.shore_hold.confirmed(), bound_for, ..health };
-            reporter.report(cx, interface, (ledgers, ledger), router, monitor, (state, health));
+            reporter.report(cx, interfaces, (ledgers, ledger), router, monitor, (state, health));
         }
     }
 }

@@ -22,7 +22,7 @@ use driftnet_store::{Contents, Mark};
 pub(crate) use self::versions::Demand;
 pub use self::{holds::CrewsHold, status::Activity};
 use crate::{
-    air::Interface,
+    air::{Interface, Interfaces},
     chunks::ChunkTable,
     context::Context,
     install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
@@ -38,7 +38,7 @@ use crate::{
 /// The parts of a station that all of its tracks use.
 pub(crate) struct Shared<'a, 'ledger> {
     pub cx: &'a mut Context,
-    pub interface: &'a mut Interface,
+    pub interfaces: &'a mut Interfaces,
     pub out: &'a mut Outputs,
     pub ledgers: &'ledger Ledgers,
     /// The ledger of the track that is being called.
@@ -218,10 +218,10 @@ impl Track {
     pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
         self.follow_shores_hold(shared);
         self.review_held_version(shared);
-        let Shared { cx, interface, out, ledger, gossip, .. } = shared;
+        let Shared { cx, interfaces, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
             self.activator.note_amendment(gossip.waking.amended_at(cx.now));
-            self.activator.note_fade(gossip.may_be_in_a_fade(cx, interface));
+            self.activator.note_fade(gossip.may_be_in_a_fade(cx, interfaces));
         }
         if self.only_relays {
             self.activator.stand_down(cx.now, out);

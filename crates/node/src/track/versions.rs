@@ -42,7 +42,7 @@ impl Track {
     /// Builds, activates and clears away as the ledger requires. `model_cost` is the transfer strategy's.
     pub fn review_versions<'a>(&mut self, shared: &mut Shared<'_, 'a>, model_cost: u64) -> Demand<'a> {
         let Self { retention, installed, builder, search, activator, .. } = self;
-        let (cx, interface) = (&mut *shared.cx, &mut *shared.interface);
+        let (cx, interfaces) = (&mut *shared.cx, &mut *shared.interfaces);
         let (out, ledger, table) = (&mut *shared.out, shared.ledger, &*shared.table);
         installed.recall_displaced(ledger, table);
         self.retries.review(cx.now, out, installed, activator);
@@ -89,11 +89,11 @@ impl Track {
                     && own.all(|stage| shared.router.flood.lacks_list_since(stage.plan.signed_at.0))
             };
             let awaits_a_list = next.is_some_and(is_ahead_of_lists);
-            if self.lost_list.needs_a_hello(cx, interface, awaits_a_list) {
+            if self.lost_list.needs_a_hello(cx, interfaces.homeward(), awaits_a_list) {
                 gossip.greet_soon(cx);
             }
-            let in_doubt = awaits_a_list || next.is_some() && gossip.in_doubt(cx, interface);
-            let is_behind = next.is_some_and(|next| gossip.is_behind(cx, interface, next));
+            let in_doubt = awaits_a_list || next.is_some() && gossip.in_doubt(cx, interfaces);
+            let is_behind = next.is_some_and(|next| gossip.is_behind(cx, interfaces, next));
             if gossip.awake() {
                 activator.wake(cx.now, gossip.is_sure(cx, installed));
             }
@@ -101,7 +101,7 @@ impl Track {
             goals
         };
         let mut plan = builder.plan(out, installed, &inputs, goals);
-        search.review(cx, interface, ledger, &plan, installed, |release| {
+        search.review(cx, interfaces, ledger, &plan, installed, |release| {
             is_at_hand(release, ledger, installed, table)
         });
         if activator.lets_versions_go() {
@@ -115,8 +115,8 @@ impl Track {
 
     /// Takes the next step of the slow search for corruption.
     pub fn scrub(&mut self, shared: &mut Shared) {
-        let Shared { cx, interface, out, table, .. } = shared;
-        let busy = interface.symbols_within(cx, timers::SCRUB_YIELD);
+        let Shared { cx, interfaces, out, table, .. } = shared;
+        let busy = interfaces.iter().any(|it| it.symbols_within(cx, timers::SCRUB_YIELD));
         self.scrubber.poll(cx.now, out, &self.installed, table, self.activator.running(), busy);
         self.parities.iter_mut().for_each(|it| it.poll(cx.now, out, &self.installed));
     }

@@ -1,16 +1,22 @@
 //! A frame is one datagram: `seal ‖ sender ‖ sequence ‖ sealed body ‖ tag`.
 //!
+//! The first byte names the key in its low four bits, and the radio that the frame was made for in the others.
+//!
 //! The cipher is AES-256-GCM-SIV with the header as nonce. The sequence starts at random and is never stored,
 //! so no disk can bring an old one back; and if one does recur, SIV reveals only whether the bodies are equal.
 
 use aes_gcm_siv::{AeadInOut, Nonce};
 use bytes::{Buf, BufMut, Bytes};
+use driftnet_base::RadioNumber;
 use driftnet_release::{BoatId, Generation, SYMBOL_SIZE, Symbol, Verified};
 
 use super::{ChunkId, Keyring, MAX_DATAGRAM, Message, StreamId, keyring::Seal};
 
 const HEADER_SIZE: usize = 7;
 const TAG_SIZE: usize = 16;
+/// The bits of the first byte that name the key.
+const KEY_BITS: u32 = 4;
+const KEY_MASK: u8 = (1 << KEY_BITS) - 1;
 
 /// The first byte of a body.
 const SYMBOL: u8 = 0;
@@ -21,6 +27,8 @@ const FLOOR_SYMBOL: u8 = 2;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     pub sender: BoatId,
+    /// The radio that the frame was made for. It counts on no other.
+    pub radio: RadioNumber,
     /// The generation of the key that opened the frame.
     pub generation: Generation,
     pub body: Body,
@@ -49,7 +57,7 @@ impl Frame {
         if datagram.len() > MAX_DATAGRAM {
             return Err(BadFrame::Foreign);
         }
-        let Seal { generation, cipher } = keyring.named(header[0]).ok_or(BadFrame::Foreign)?;
+        let Seal { generation, cipher } = keyring.named(header[0] & KEY_MASK).ok_or(BadFrame::Foreign)?;
         let mut body = sealed.to_vec();
         cipher
             .decrypt_inout_detached(&nonce(header), &[], body.as_mut_slice().into(), &(*tag).into())
@@ -59,8 +67,9 @@ impl Frame {
 
     fn parse(header: &[u8], generation: Generation, body: impl Buf) -> Result<Self, BadFrame> {
         let sender = BoatId(u16::from_le_bytes([header[1], header[2]]));
+        let radio = RadioNumber::try_from((header[0] >> KEY_BITS) + 1).map_err(|_| BadFrame::Malformed)?;
         let is_floor = body.chunk().first() == Some(&FLOOR_SYMBOL);
-        Ok(Self { sender, generation, body: Body::parse(body).ok_or(BadFrame::Malformed)?, is_floor })
+        Ok(Self { sender, radio, generation, body: Body::parse(body).ok_or(BadFrame::Malformed)?, is_floor })
     }
 }
 
@@ -169,6 +178,12 @@ impl Unsealed {
         let frame = Self { front, symbol, seal: seal.clone() };
         assert!(frame.datagram_size() <= MAX_DATAGRAM);
         frame
+    }
+
+    /// The same frame for that radio. A frame is for the first unless this says otherwise.
+    pub fn for_radio(mut self, radio: RadioNumber) -> Self {
+        self.front[0] = self.seal.name() | (radio.index() as u8) << KEY_BITS;
+        self
     }
 
     pub fn datagram_size(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
+use driftnet_base::RadioNumber;
 use driftnet_release::{FleetId, Hash, Licence, Public, Secret, Talk, Trust, role};
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +17,11 @@ pub struct Proof {
     pub serial: u64,
     /// The signer's [`Licence`], or no bytes if its neighbours should have that already.
     licence: Checked<usize, Option<Licence>>,
-    signature: Checked<Public<role::Boat>, bool>,
+    signature: Checked<(Public<role::Boat>, RadioNumber), bool>,
 }
 
 impl Proof {
+    /// A proof for a frame on the first radio.
     pub fn new(
         messages: &[Message],
         serial: u64,
@@ -27,7 +29,18 @@ impl Proof {
         licence: Bytes,
         fleet: FleetId,
     ) -> Self {
-        let signature = Checked::new(statement(messages, serial).sign(key, fleet));
+        Self::for_radio(RadioNumber::FIRST, messages, serial, key, licence, fleet)
+    }
+
+    pub fn for_radio(
+        radio: RadioNumber,
+        messages: &[Message],
+        serial: u64,
+        key: &Secret<role::Boat>,
+        licence: Bytes,
+        fleet: FleetId,
+    ) -> Self {
+        let signature = Checked::new(statement(radio, messages, serial).sign(key, fleet));
         Self { serial, licence: Checked::new(licence), signature }
     }
 
@@ -36,14 +49,26 @@ impl Proof {
     }
 
     /// `messages` are those of the proof's own frame.
-    pub(crate) fn is_by(&self, key: &Public<role::Boat>, messages: &[Message], fleet: FleetId) -> bool {
-        self.signature.check(*key, |bytes| statement(messages, self.serial).is_signed(bytes, key, fleet))
+    pub(crate) fn is_by(
+        &self,
+        key: &Public<role::Boat>,
+        radio: RadioNumber,
+        messages: &[Message],
+        fleet: FleetId,
+    ) -> bool {
+        self.signature.check((*key, radio), |bytes| {
+            statement(radio, messages, self.serial).is_signed(bytes, key, fleet)
+        })
     }
 }
 
-fn statement(messages: &[Message], serial: u64) -> Talk {
+/// It ends in the radio's number, unless that is the first. A captured boat could otherwise seal one radio's signed talk
+/// for another.
+fn statement(radio: RadioNumber, messages: &[Message], serial: u64) -> Talk {
     let signed: Vec<_> = messages.iter().filter(|message| message.can_be_signed()).collect();
-    Talk(Hash::of(&postcard::to_stdvec(&(serial, signed)).expect("a Vec always has room")))
+    let mut bytes = postcard::to_stdvec(&(serial, signed)).expect("a Vec always has room");
+    bytes.extend((radio != RadioNumber::FIRST).then_some(u8::from(radio)));
+    Talk(Hash::of(&bytes))
 }
 
 /// Signed bytes, with what they were first checked against, and the result. Every simulated boat reads the same frame,

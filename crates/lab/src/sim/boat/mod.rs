@@ -13,7 +13,7 @@ use std::{
 };
 
 use driftnet_node::{
-    Frame, Ledgers, Output, Retention, Settings, Time,
+    Frame, Ledgers, Output, RadioNumber, Retention, Settings, Time,
     wire::{Body, Unsealed},
 };
 use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
@@ -39,7 +39,7 @@ use crate::{
     gnss::Gnss,
     history::{Happening, Life},
     hostile::{Attacker, Charge, Tactic, Tariff},
-    scenario::{Scenario, Station},
+    scenario::{Scenario, Station, setups},
     seed::{Dice, dice, shifted_dice},
     sickness::{self, Weather},
     signer::{StationRole, key},
@@ -242,8 +242,11 @@ impl Boat {
             }
             let damaged = flips.zip(packet.datagram.as_ref()).map(|(flips, sent)| flips.apply(sent));
             match damaged.map(|damaged| Frame::open(daemon.node.keyring(), &damaged)) {
-                None => packet.frame.iter().for_each(|frame| daemon.node.handle_frame(self.time(), frame)),
-                Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
+                None => packet
+                    .frame
+                    .iter()
+                    .for_each(|frame| daemon.node.handle_frame(self.time(), packet.radio, frame)),
+                Some(Ok(frame)) => daemon.node.handle_frame(self.time(), packet.radio, &frame),
                 Some(Err(_)) => {}
             }
             // Nearly all frames are symbols, which reach no part of a boat but its transfer.
@@ -266,14 +269,12 @@ impl Boat {
         let retention = if id.is_shore() { Retention::SHORE } else { Retention::BOAT };
         // As in a config, a limit that is set holds for shore too.
         let shelved = if world.kept_deltas == retention.deltas { retention.shelved } else { 0 };
-        let is_uncapped = world.true_radio.uncapped.iter().any(|name| name == world.chart.name(self.station));
         Settings {
             id,
             key: key(world.seed, id),
             licence: world.licences[named].clone(),
             frame_key: world.frame_key.clone(),
-            radio: if is_uncapped { driftnet_node::Radio { share: 1.0, ..world.radio } } else { world.radio },
-            strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
+            radios: setups(&world.radios[self.station], &world.transfer),
             sample_every: world.load_times.keys().map(|&track| (track, self.role.sample_every)).collect(),
             retention: Retention { deltas: world.kept_deltas, shelved, ..retention },
             seed: self.seeds.random(),
@@ -398,7 +399,7 @@ impl Boat {
     fn take_outputs(&mut self, daemon: &mut Daemon, world: &World) {
         while let Some(output) = daemon.node.poll_output() {
             match output {
-                Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
+                Output::Send { radio, to, datagram } => self.send(radio, to, datagram, daemon, world),
                 Output::Job(job) => daemon.lanes.queue(self.awake(), job),
                 Output::Detector(call) => {
                     daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
@@ -435,7 +436,14 @@ impl Boat {
 
     /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
     /// Each boat checks that on a sample of its frames. Tests also check every frame but plain symbols, which are all alike.
-    fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
+    fn send(
+        &mut self,
+        radio: RadioNumber,
+        to: Option<BoatId>,
+        unsealed: Unsealed,
+        daemon: &Daemon,
+        world: &World,
+    ) {
         let mut frame = unsealed.to_frame().expect("a node sends sound frames");
         let is_plain_symbol = matches!(&frame.body, Body::Symbol(_, symbol) if symbol.xor.is_empty());
         self.frames_sent += 1;
@@ -452,7 +460,7 @@ impl Boat {
         self.note(findings.into_iter().flatten());
         self.jot(|notebook, _| notebook.sent(&frame));
         let to = to.map(|to| world.chart.station(to));
-        let packet = Arc::new(Packet { frame: Some(frame), datagram });
+        let packet = Arc::new(Packet { radio, frame: Some(frame), datagram });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }
 

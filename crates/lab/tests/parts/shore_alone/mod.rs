@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
-use driftnet_node::{wire::*, *};
+use driftnet_node::{RadioNumber, RadioSetup, wire::*, *};
 use driftnet_release::{
     TrackName,
     verdict::{Clock, Logbook, Metric},
@@ -418,7 +418,11 @@ impl ShoreAlone {
     pub fn receive(&mut self, message: Message) {
         let (now, body) = (self.time(), Body::Messages(vec![message]));
         let generation = self.node.keyring().generation();
-        self.node.handle_frame(now, &Frame { sender: BoatId(1), generation, body, is_floor: false });
+        self.node.handle_frame(
+            now,
+            RadioNumber::FIRST,
+            &Frame { radio: RadioNumber::FIRST, sender: BoatId(1), generation, body, is_floor: false },
+        );
         self.carry_out();
     }
 
@@ -518,12 +522,18 @@ fn start(
 
 pub fn settings(id: BoatId, key: Secret<role::Boat>, seed: u64) -> Settings {
     Settings {
-        strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
         id,
         licence: Licence { station: id, key: key.public() }.sign(&FLEET.root, &FLEET.trust),
         key,
         frame_key: FrameKey([0; 32]),
-        radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
+        radios: vec![
+            RadioSetup::new(
+                RadioNumber::FIRST,
+                Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
+                &Default::default(),
+            )
+            .unwrap(),
+        ],
         sample_every: Default::default(),
         retention: Retention {
             releases: MOST_RELEASES,

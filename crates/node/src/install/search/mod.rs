@@ -20,7 +20,7 @@ use driftnet_release::{BoatId, Part, Release, Version};
 use self::route::{AtHand, Route};
 use super::{Installed, builder::BuildPlan};
 use crate::{
-    air::{Class, Interface, Turn, Wait},
+    air::{Class, Interfaces, Turn, Turns},
     context::Context,
     ledger::Ledger,
     wire::{Message, RouteAdvert, StreamId, stream_id},
@@ -40,8 +40,7 @@ pub(crate) struct Search {
     /// A neighbour that brought nothing of one model is avoided for all.
     promises: Promises,
     trickle: Trickle,
-    /// `Some` while adverts wait for their turn.
-    turn: Option<Turn>,
+    turns: Turns,
 }
 
 impl Default for Search {
@@ -50,7 +49,7 @@ impl Default for Search {
             routes: BTreeMap::new(),
             promises: Promises::default(),
             trickle: Trickle::new(timers::MIN_ADVERT_INTERVAL, timers::MAX_ADVERT_INTERVAL, u32::MAX),
-            turn: None,
+            turns: Turns::default(),
         }
     }
 }
@@ -110,7 +109,7 @@ impl Search {
     pub fn handle(
         &mut self,
         cx: &mut Context,
-        interface: &Interface,
+        interfaces: &Interfaces,
         ledger: &Ledger,
         sender: BoatId,
         adverts: &[RouteAdvert],
@@ -126,14 +125,14 @@ impl Search {
             // A second is taken off, for the time that the frame took.
             self.prolong(
                 cx,
-                interface,
+                interfaces,
                 release,
                 seconds(advert.lasts_s.saturating_sub(1).into()).min(timers::SEARCH_LIFETIME),
             );
             if self
                 .routes
                 .get_mut(&key(release))
-                .is_some_and(|route| route.hear(cx, interface, &mut self.promises, sender, advert))
+                .is_some_and(|route| route.hear(cx, interfaces, &mut self.promises, sender, advert))
             {
                 self.trickle.disagree(cx.now, &mut cx.rng);
             }
@@ -144,13 +143,13 @@ impl Search {
     pub fn review(
         &mut self,
         cx: &mut Context,
-        interface: &mut Interface,
+        interfaces: &mut Interfaces,
         ledger: &Ledger,
         plan: &BuildPlan,
         installed: &Installed,
         is_at_hand: impl Fn(&Release) -> bool,
     ) {
-        plan.sought.iter().for_each(|release| self.prolong(cx, interface, release, timers::SEARCH_LIFETIME));
+        plan.sought.iter().for_each(|release| self.prolong(cx, interfaces, release, timers::SEARCH_LIFETIME));
         self.routes.retain(|_, route| cx.now < route.ends_at && !ledger.is_rolled_back(&route.release));
         for route in self.routes.values_mut() {
             // The fleet has forgotten it, so no other boat will come to ask.
@@ -161,29 +160,28 @@ impl Search {
                 plan.wants.iter().find(|want| want.part != Part::Delta && want.release == route.release);
             let how = if installed.has(&route.release) { AtHand::Built } else { AtHand::ToBeBuiltBy(cx.id) };
             let at_hand = is_at_hand(&route.release).then_some(how);
-            if route.review(cx, interface, &mut self.promises, at_hand, want.map(|want| want.chunks.len())) {
+            if route.review(cx, interfaces, &mut self.promises, at_hand, want.map(|want| want.chunks.len())) {
                 self.trickle.disagree(cx.now, &mut cx.rng);
             }
         }
-        if self.trickle.poll(cx.now, &mut cx.rng)
-            && !self.routes.is_empty()
-            && interface.egress.is_ready(cx.now, Class::Search)
-        {
-            self.turn.get_or_insert_default();
-            self.poll(cx, interface);
+        if self.trickle.poll(cx.now, &mut cx.rng) && !self.routes.is_empty() {
+            for interface in interfaces.iter().filter(|it| it.egress.is_ready(cx.now, Class::Search)) {
+                self.turns.on(interface).get_or_insert_default();
+            }
+            self.poll(cx, interfaces);
         }
     }
 
     pub fn deadline(&self) -> Time {
-        self.turn.as_ref().map_or(Time::NEVER, Turn::deadline)
+        self.turns.deadline()
     }
 
-    /// Sends the adverts, if their turn has come.
-    pub fn poll(&mut self, cx: &mut Context, interface: &mut Interface) {
-        if self.turn.take_if(|turn| turn.has_come(cx, interface, Class::Search, Wait::ForSlot)).is_some()
-            && !self.routes.is_empty()
-        {
-            interface.send(cx, Class::Search, None, &[Message::Search(self.adverts(cx.now))]);
+    /// Sends the adverts, on each radio where their turn has come.
+    pub fn poll(&mut self, cx: &mut Context, interfaces: &mut Interfaces) {
+        for interface in interfaces.iter_mut() {
+            if self.turns.take(cx, interface, Class::Search) && !self.routes.is_empty() {
+                interface.send(cx, Class::Search, None, &[Message::Search(self.adverts(cx.now))]);
+            }
         }
     }
 
@@ -191,17 +189,17 @@ impl Search {
         self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(now)).collect()
     }
 
-    fn prolong(&mut self, cx: &mut Context, interface: &Interface, release: &Release, lasts: Duration) {
+    fn prolong(&mut self, cx: &mut Context, interfaces: &Interfaces, release: &Release, lasts: Duration) {
         if let Some(route) = self.routes.get_mut(&key(release)) {
             route.ends_at = route.ends_at.max(cx.now + lasts);
         } else if !lasts.is_zero() {
             // A crowd hears of a search in one frame, so its first adverts must be as far apart as its later ones.
-            if self.routes.is_empty() {
+            for interface in interfaces.iter().filter(|_| self.routes.is_empty()) {
                 let spread = interface
                     .egress
                     .period(cx.now, Class::Search, USUAL_FRAME)
                     .min(timers::MAX_FIRST_ADVERT_DELAY);
-                self.turn = Some(Turn::after(cx.between(Duration::ZERO, spread)));
+                *self.turns.on(interface) = Some(Turn::after(cx.between(Duration::ZERO, spread)));
             }
             self.routes.insert(key(release), Route::new(release, cx.now + lasts));
             self.trickle.disagree(cx.now, &mut cx.rng);

@@ -11,7 +11,7 @@ use driftnet_release::{BoatId, Part, Release};
 
 use super::{USUAL_FRAME, timers};
 use crate::{
-    air::{Class, Interface},
+    air::{Class, Interfaces},
     context::Context,
     wire::{RouteAdvert, stream_id},
 };
@@ -113,7 +113,7 @@ impl Route {
     pub fn hear(
         &mut self,
         cx: &Context,
-        interface: &Interface,
+        interfaces: &Interfaces,
         promises: &mut Promises,
         sender: BoatId,
         advert: &RouteAdvert,
@@ -158,7 +158,7 @@ impl Route {
         {
             let is_building = next.via == Some(next.boat);
             self.excuse(
-                interface,
+                interfaces,
                 if is_building {
                     timers::BUILD_GRACE
                 } else {
@@ -173,15 +173,15 @@ impl Route {
     pub fn review(
         &mut self,
         cx: &Context,
-        interface: &Interface,
+        interfaces: &Interfaces,
         promises: &mut Promises,
         at_hand: Option<AtHand>,
         lacking: Option<usize>,
     ) -> bool {
         let (now, before) = (cx.now, self.news());
         self.at_hand = at_hand;
-        self.next_hop.take_if(|next| !still_stands(cx, interface, next.boat, next.heard_at));
-        self.askers.retain(|&(asker, asked_at)| still_stands(cx, interface, asker, asked_at));
+        self.next_hop.take_if(|next| !still_stands(cx, interfaces, next.boat, next.heard_at));
+        self.askers.retain(|&(asker, asked_at)| still_stands(cx, interfaces, asker, asked_at));
         // Boats that avoid their only route to a model point at each other in a circle, and their counts rise.
         if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
             *promises = Promises::default();
@@ -190,14 +190,15 @@ impl Route {
             self.in_vain = false;
             self.next_hop.iter().for_each(|next| promises.kept(next.boat));
         }
-        if interface.symbols_within(cx, timers::AIR_BUSY_WINDOW) {
-            self.excuse(interface, timers::BUILD_GRACE);
+        if interfaces.iter().any(|it| it.symbols_within(cx, timers::AIR_BUSY_WINDOW)) {
+            self.excuse(interfaces, timers::BUILD_GRACE);
         }
         self.wait.length += self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
         self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
         let AskingTime { length, at_break, at_excuse } = self.wait;
-        if let Some(next) =
-            self.next_hop.filter(|_| length - at_excuse > interface.radio.stretched(self.chunk_timeout()))
+        if let Some(next) = self
+            .next_hop
+            .filter(|_| length - at_excuse > interfaces.homeward().radio.stretched(self.chunk_timeout()))
         {
             promises.broken(now, next.boat, 1.0, timers::STRIKE_LIFETIME);
             self.broken_promises += 1;
@@ -207,7 +208,7 @@ impl Route {
         let is_refused = self
             .next_hop
             .is_some_and(|next| next.hops == 0 && now - next.heard_at < timers::MAX_ADVERT_INTERVAL);
-        let timeout = interface.radio.stretched(if is_refused {
+        let timeout = interfaces.homeward().radio.stretched(if is_refused {
             timers::REFUSAL_TIMEOUT
         } else {
             timers::MODEL_TIMEOUT
@@ -218,9 +219,9 @@ impl Route {
     }
 
     /// The wait so far is not held against the next hop, unless it would then have more than is `allowed`.
-    fn excuse(&mut self, interface: &Interface, allowed: Duration) {
+    fn excuse(&mut self, interfaces: &Interfaces, allowed: Duration) {
         if self.wait.length - self.wait.at_break
-            < interface.radio.stretched(allowed.saturating_sub(self.chunk_timeout()))
+            < interfaces.homeward().radio.stretched(allowed.saturating_sub(self.chunk_timeout()))
         {
             self.wait.at_excuse = self.wait.length;
         }
@@ -275,8 +276,8 @@ impl Route {
 
 /// Whether a neighbour's last advert is still believed. In a crowd or on a slow radio the next can be minutes away, and each
 /// new proxy begins again at the first block. So it stands while its sender is a neighbour, or until nine should have come.
-fn still_stands(cx: &Context, interface: &Interface, boat: BoatId, heard_at: Time) -> bool {
-    let nine_come_in = interface.egress.period(cx.now, Class::Search, USUAL_FRAME) * 9;
+fn still_stands(cx: &Context, interfaces: &Interfaces, boat: BoatId, heard_at: Time) -> bool {
+    let nine_come_in = interfaces.homeward().egress.period(cx.now, Class::Search, USUAL_FRAME) * 9;
     cx.now - heard_at < nine_come_in.clamp(timers::ADVERT_LIFETIME, timers::SEARCH_LIFETIME)
-        || interface.neighbours.contains(boat)
+        || interfaces.neighbour(boat).is_some()
 }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{wire::*, *};
+use driftnet_node::{RadioNumber, RadioSetup, wire::*, *};
 use driftnet_release::*;
 use driftnet_store::*;
 use driftnet_transfer::tdma::{self, Beacon, Params, Schedule};
@@ -168,8 +168,7 @@ impl Bench {
                 key,
                 licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
-                radio,
-                strategy: config.build(radio.kind).unwrap(),
+                radios: vec![RadioSetup::new(RadioNumber::FIRST, radio, &config).unwrap()],
                 sample_every: sample_every.map(|every| (TrackName::DEFAULT, every)).into_iter().collect(),
                 retention: Retention::BOAT,
                 seed: 1 + shift(),
@@ -401,8 +400,11 @@ impl Bench {
     }
 
     pub fn receive_as_it_is(&mut self, sender: BoatId, body: Body) {
-        self.node
-            .handle_frame(self.now, &Frame { sender, generation: self.generation, body, is_floor: false });
+        self.node.handle_frame(
+            self.now,
+            RadioNumber::FIRST,
+            &Frame { radio: RadioNumber::FIRST, sender, generation: self.generation, body, is_floor: false },
+        );
         self.carry_out();
     }
 
@@ -413,7 +415,7 @@ impl Bench {
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
                 Output::AbortDetector(_) => self.call = None,
                 Output::Event(_, event) => self.events.push(event),
-                Output::Send { to, datagram } => {
+                Output::Send { to, datagram, .. } => {
                     self.sent.push(datagram.seal());
                     self.addressed.push(to);
                 }

@@ -1,0 +1,113 @@
+//! All of a station's radios, and the one way to shore that they share.
+//!
+//! A radio's count of hops is the least by its own neighbours or by another radio's. So a fleet that only its radios together
+//! connect has a way to shore from every boat.
+
+use std::ops::{Deref, DerefMut};
+
+use driftnet_base::{BoatId, Neighbour, Radio, RadioNumber, UNREACHABLE};
+
+use super::Interface;
+use crate::context::Context;
+
+/// Changing radios counts as this many hops.
+const CROSSING: u8 = 0;
+
+/// In the order of their numbers. There is always a first.
+pub(crate) struct Interfaces {
+    all: Vec<Interface>,
+    homeward: usize,
+}
+
+impl Interfaces {
+    pub fn new(cx: &mut Context, radios: impl Iterator<Item = (RadioNumber, Radio)>) -> Self {
+        let all = radios.enumerate().map(|(place, (number, radio))| Interface::new(cx, place, number, radio));
+        let all = Vec::from_iter(all);
+        let is_in_order = all.is_sorted_by(|a, b| a.number < b.number);
+        assert!(is_in_order && all[0].number == RadioNumber::FIRST, "radios come in order, from the first");
+        Self { all, homeward: 0 }
+    }
+
+    pub fn place_of(&self, radio: RadioNumber) -> Option<usize> {
+        self.all.iter().position(|it| it.number == radio)
+    }
+
+    /// Something of which there is one for each radio, by [place](Interface::place).
+    pub fn each<T>(&self, make: impl FnMut(&Interface) -> T) -> Vec<T> {
+        self.all.iter().map(make).collect()
+    }
+
+    /// The radio by which reports leave for shore.
+    pub fn homeward(&self) -> &Interface {
+        &self.all[self.homeward]
+    }
+
+    pub fn homeward_mut(&mut self) -> &mut Interface {
+        &mut self.all[self.homeward]
+    }
+
+    /// Call whenever a radio's count of hops may have changed.
+    pub fn count_hops(&mut self) {
+        if self.all.len() == 1 {
+            return;
+        }
+        let direct = |it: &Interface| it.neighbours.direct_hops();
+        let least = self.all.iter().map(direct).fold(UNREACHABLE, u8::min);
+        self.all
+            .iter_mut()
+            .for_each(|it| it.neighbours.set_hops_elsewhere(UNREACHABLE.min(least + CROSSING)));
+        if direct(self.homeward()) > least || self.homeward().neighbours.count() == 0 {
+            let rank = |it: &&Interface| (direct(it), it.neighbours.count() == 0);
+            self.homeward = self.all.iter().min_by_key(rank).map_or(0, |it| it.place);
+        }
+    }
+
+    /// A report has gone unanswered. The radio may have died, so the next that is as near to shore takes over.
+    pub fn try_another_way(&mut self) {
+        self.count_hops();
+        let hops = self.homeward().neighbours.direct_hops();
+        let mut in_turn = (1..self.all.len()).map(|step| &self.all[(self.homeward + step) % self.all.len()]);
+        self.homeward =
+            in_turn.find(|it| it.neighbours.direct_hops() == hops).map_or(self.homeward, |it| it.place);
+    }
+
+    /// What is known of a station by the radio that heard it last.
+    pub fn neighbour(&self, boat: BoatId) -> Option<&Neighbour> {
+        self.all.iter().filter_map(|it| it.neighbours.get(boat)).max_by_key(|it| it.heard_at)
+    }
+
+    /// Each station that is in range of any radio, once.
+    pub fn neighbours(&self) -> impl Iterator<Item = (BoatId, &Neighbour)> {
+        let entries = self.all.iter().flat_map(|it| it.neighbours.iter());
+        entries.filter(|&(boat, entry)| {
+            self.all.len() == 1 || self.neighbour(boat).is_some_and(|latest| std::ptr::eq(latest, entry))
+        })
+    }
+
+    pub fn neighbour_count(&self) -> usize {
+        if let [only] = &self.all[..] { only.neighbours.count() } else { self.neighbours().count() }
+    }
+
+    pub fn has_neighbours(&self) -> bool {
+        self.all.iter().any(|it| it.neighbours.count() > 0)
+    }
+
+    /// The frame key has been replaced, so each neighbour must show that it has the new one.
+    pub fn rekeyed(&mut self) {
+        self.all.iter_mut().for_each(|it| it.neighbours.rekeyed());
+    }
+}
+
+impl Deref for Interfaces {
+    type Target = [Interface];
+
+    fn deref(&self) -> &[Interface] {
+        &self.all
+    }
+}
+
+impl DerefMut for Interfaces {
+    fn deref_mut(&mut self) -> &mut [Interface] {
+        &mut self.all
+    }
+}
