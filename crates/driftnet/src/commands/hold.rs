@@ -100,8 +100,7 @@ impl Hold {
     }
 }
 
-/// What has become of one order from shore. A boat has confirmed it only by a report that names its number,
-/// or the one under which shore has given it again.
+/// What has become of one order from shore. A boat has confirmed it only by a report that names its number.
 #[derive(Default)]
 struct Answers {
     /// The boats that have yet to do so, each with that number.
@@ -115,14 +114,14 @@ impl Answers {
     fn awaited(fleet: &FleetView, whom: &Addressees, length: Duration) -> Result<Self> {
         let mut answers = Self::default();
         for boat in whom.among(fleet) {
-            let HoldOrder { number, length_s, repeats } = boat.hold_order.with_context(|| {
+            let HoldOrder { number, length_s, again_as } = boat.hold_order.with_context(|| {
                 Unfinished(format!(
                     "shore took the order, and does not show it for {}; see `driftnet status`",
                     boat.name
                 ))
             })?;
-            if repeats.is_some() || f64::from(length_s) == length.as_secs_f64().ceil() {
-                answers.awaited.insert(boat.name.clone(), repeats.unwrap_or(number));
+            if again_as.is_some() || f64::from(length_s) == length.as_secs_f64().ceil() {
+                answers.awaited.insert(boat.name.clone(), number);
             } else {
                 answers.replaced.insert(boat.name.clone());
             }
@@ -136,14 +135,12 @@ impl Answers {
         for boat in tracks.iter().flat_map(|fleet| &fleet.boats).filter(|boat| !boat.is_off_track) {
             let Some(&number) = self.awaited.get(&boat.name) else { continue };
             let obeyed = boat.report.as_ref().and_then(|report| report.health.shore_hold);
-            let is_the_same = |it: &HoldOrder| it.repeats.unwrap_or(it.number) == number;
-            let latest = boat.hold_order.filter(is_the_same).map_or(number, |it| it.number);
             // Shore doubts a boat whose lost order had the very same number.
-            let is_doubted = boat.hold_order.is_some_and(|it| is_the_same(&it))
+            let is_doubted = boat.hold_order.is_some_and(|it| it.number == number)
                 && boat.hold.is_some_and(|it| !it.confirmed);
             *confirmed.entry(&boat.name).or_insert(true) &=
-                obeyed == Some(latest) && !is_doubted && !tracks.iter().any(|it| it.is_cloned(boat.id));
-            replaced.extend(boat.hold_order.is_some_and(|it| it.number > latest).then_some(&boat.name));
+                obeyed == Some(number) && !is_doubted && !tracks.iter().any(|it| it.is_cloned(boat.id));
+            replaced.extend(boat.hold_order.is_some_and(|it| it.number > number).then_some(&boat.name));
         }
         for (name, has_confirmed) in confirmed {
             if has_confirmed || replaced.contains(name) {

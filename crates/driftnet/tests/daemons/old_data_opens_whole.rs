@@ -230,7 +230,7 @@ fn shores_hold_and_token_of_0_3_0_stand_and_no_later_clock_ends_that_hold() {
     let auk = |harbour: &Harbour| harbour.status("shore")["fleet"]["boats"][0].take();
     harbour.wait_until("auk confirms the hold as a length of time", || {
         let auk = auk(&harbour);
-        auk["hold"]["confirmed"] == true && auk["hold_order"]["repeats"].is_u64()
+        auk["hold"]["confirmed"] == true && auk["hold_order"]["again_as"].is_u64()
     });
     harbour.stop("shore", Signal::TERM);
     harbour.start_with_clock_ahead("shore", lead_s + 100 * 86_400);

@@ -89,7 +89,7 @@ fn shore_ends_a_hold_on_time_for_a_boat_that_has_counted_less() {
     assert_eq!((listed_for(&shore, 1), own_orders(&shore)), (None, vec![]));
     shore.wait(6);
     assert_eq!(listed_for(&shore, 1), Some((number + 1, 0)));
-    assert_eq!(shore.view().boats[0].hold_order.unwrap().repeats, Some(number));
+    assert_eq!(shore.view().boats[0].hold_order.unwrap().again_as, Some(number + 1));
     shore.restart();
     shore.wait(200);
     assert_eq!(own_orders(&shore).len(), 1);
@@ -195,6 +195,53 @@ fn nor_is_one_of_this_run_that_the_boat_has_confirmed() {
     inner.note_hold_number(number + 60, false);
     obey(&mut shore, number + 60);
     assert_eq!(own_orders(&shore), []);
+}
+
+fn hear_of_a_lost_order(shore: &mut ShoreAlone, number: u32) {
+    let Station::Shore(inner) = &mut shore.node else { panic!("it is shore") };
+    inner.note_hold_number(number, false);
+    shore.wait(3);
+}
+
+/// No boat had confirmed the order when shore froze. Its replacement gave another a minute later.
+#[test]
+fn a_frozen_shore_gives_no_order_again_over_its_replacements() {
+    for (length_s, does_clock_stop) in [(0, false), (3600, false), (0, true)] {
+        for by_checkpoint in [false, true] {
+            let mut shore = ShoreAlone::new();
+            let number = give(&mut shore, hold(length_s));
+            (!does_clock_stop).then(|| shore.skip_to(shore.time() + Duration::from_secs(600)));
+            shore.pass_a_second();
+            by_checkpoint.then(|| hear_of_a_lost_order(&mut shore, number + 60));
+            obey(&mut shore, number + 60);
+            assert_eq!(own_orders(&shore), [], "{length_s} s, {does_clock_stop}, {by_checkpoint}");
+        }
+    }
+}
+
+#[test]
+fn a_restored_shore_ends_a_hold_that_a_fast_clock_numbered() {
+    let (mut shore, lost) = (ShoreAlone::new(), 400 * DAY as u32);
+    restore(&mut shore);
+    give(&mut shore, hold(0));
+    obey(&mut shore, lost);
+    assert!(listed_for(&shore, 1).is_some_and(|(number, left_s)| number > lost && left_s == 0));
+}
+
+/// The command of 0.3.0 waits for the number that it was first told, and takes any higher one for a later order.
+#[test]
+fn an_order_keeps_its_number_in_the_view_when_shore_has_ended_it() {
+    let mut shore = ShoreAlone::new();
+    let number = give(&mut shore, hold(3));
+    shore.wait(10);
+    let seen = |shore: &ShoreAlone| {
+        let boat = shore.view().boats.remove(0);
+        (boat.hold_order.unwrap().number, boat.report.and_then(|it| it.health.shore_hold))
+    };
+    assert_eq!(seen(&shore), (number, None));
+    let (end, _) = listed_for(&shore, 1).unwrap();
+    obey(&mut shore, end);
+    assert_eq!((end, seen(&shore)), (number + 1, (number, Some(number))));
 }
 
 #[test]

@@ -268,6 +268,50 @@ fn shore_says_whether_a_boat_knows_of_its_last_order() {
     assert!(!harbour.shore.view().no_boat_knows_last_order);
 }
 
+fn hold(boat: u16, seconds: u64) -> Order {
+    let boats = Addressees { names: vec![format!("boat{boat}")], ..Addressees::default() };
+    Order::Hold { boats, length: Duration::from_secs(seconds), on_every_track: true }
+}
+
+impl Harbour {
+    /// Shore wakes with its clocks where they stopped, and hears of its replacement's hold.
+    fn wake_replaced(&mut self) {
+        self.forge(|it| (it.last_entry.as_mut().unwrap().name, it.last_hold) = (1, it.last_hold + 600));
+        self.meet(3, 10);
+        assert_eq!(self.restores(), 1);
+    }
+
+    fn own_holds(&self) -> usize {
+        let own = self.shore.view().audit.into_iter().filter(|it| it.who.is_none());
+        own.filter(|it| matches!(it.action, AuditAction::Held { .. })).count()
+    }
+}
+
+#[test]
+fn a_hold_whose_checkpoint_a_boat_has_kept_is_older_than_any_that_shore_hears_of_later() {
+    let mut harbour = Harbour::new();
+    harbour.order(hold(7, 3600));
+    harbour.wake_replaced();
+    harbour.shore.hear(8..=BOATS, |_| {});
+    harbour.meet(3, 10);
+    assert_eq!(harbour.own_holds(), 0);
+}
+
+/// The operator's next order passes the replacement's number, and so would the end of the old hold.
+#[test]
+fn a_report_from_before_the_freeze_lets_shore_end_no_hold() {
+    let mut harbour = Harbour::new();
+    harbour.shore.hear([7], |_| {});
+    harbour.order(hold(7, 100));
+    harbour.wake_replaced();
+    harbour.shore.hear(8..=BOATS, |_| {});
+    harbour.order(hold(8, 3600));
+    harbour.meet(3, 100);
+    assert_eq!(harbour.own_holds(), 0);
+    harbour.shore.hear([7], |_| {});
+    assert_eq!(harbour.own_holds(), 1);
+}
+
 /// The same boats meet both copies, and all but one report to both. Returns how many restores each has entered.
 fn run_together(copies: &mut [Harbour; 2], minutes: u32, lists_pass: bool) -> [usize; 2] {
     for turn in 0..minutes * 10 {

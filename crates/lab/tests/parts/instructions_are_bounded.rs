@@ -130,7 +130,9 @@ fn holding_a_boat_that_is_ahead(mut shore: ShoreAlone, lead: u32, has_reported: 
     shore.hear([if has_reported { 1 } else { 2 }], |report| report.health.shore_hold = Some(obeyed));
     shore.order(hold(boat(1))).unwrap().unwrap();
     shore.wait(600);
-    let passes = |shore: &ShoreAlone| shore.view().boats[0].hold_order.unwrap().number > obeyed;
+    let passes = |shore: &ShoreAlone| {
+        shore.view().boats[0].hold_order.is_some_and(|it| it.again_as.unwrap_or(it.number) > obeyed)
+    };
     let passed_at_once = passes(&shore);
     shore.hear([1], |report| report.health.shore_hold = Some(obeyed));
     let would_take_it = if has_reported { passed_at_once } else { passes(&shore) };

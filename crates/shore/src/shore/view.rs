@@ -10,7 +10,7 @@ use super::Shore;
 use crate::{
     log::History,
     orders::Watch,
-    view::{BoatView, FleetView, TrialView},
+    view::{BoatView, FleetView, HoldOrder, TrialView},
 };
 
 impl Shore {
@@ -34,13 +34,14 @@ impl Shore {
         let boats = shown.map(|(member, reverts)| {
             let (id, reports) = (member.id, &self.reports);
             let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id));
+            let hold_order = holds.get(&id).map(|&(order, _)| order);
             BoatView {
                 id,
                 name: member.name.clone(),
                 labels: ledger.trust().labels_of(id).into_iter().cloned().collect(),
                 is_off_track: !trust.is_run_by(self.track, id),
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
-                report: reports.report(id).cloned(),
+                report: reports.report(id).map(|it| as_shown(it, hold_order)),
                 heard_s_ago: reports.age(id, now).map(|age| age.as_secs()),
                 is_current: reports.since_start(id).is_some(),
                 last_ran: reports.last_ran(id).map(|it| (it.state, (now - it.written_by).as_secs())),
@@ -53,7 +54,7 @@ impl Shore {
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
                 hold: holds.get(&id).and_then(|&(_, shown)| shown),
-                hold_order: holds.get(&id).map(|&(order, _)| order),
+                hold_order,
                 log_awaited: awaited_logs.contains(id.0),
             }
         });
@@ -112,6 +113,14 @@ impl Shore {
         let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
         rolled_back.map(|it| it.version).filter(is_unlogged).collect()
     }
+}
+
+fn as_shown(report: &Report, order: Option<HoldOrder>) -> Report {
+    let mut shown = report.clone();
+    if let (Some(order), Some(named)) = (order, report.health.shore_hold) {
+        shown.health.shore_hold = order.shown_for(named);
+    }
+    shown
 }
 
 fn baseline(report: &Report, signed_at: Clock) -> Option<Score> {

@@ -196,15 +196,28 @@ pub struct HoldView {
     pub confirmed: bool,
 }
 
-/// One order to hold a boat.
+/// One of the operator's orders to hold a boat. It keeps its number here, though shore may give it again under another.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HoldOrder {
-    /// A boat confirms the order by naming this in its reports.
+    /// The boat has confirmed the order if its report in the same view names this.
     pub number: u32,
     pub length_s: u32,
-    /// If shore has given an order again or ended it on time, the number that the order first had.
+    /// If shore has given the order again or ended it on time, the number that it now has on the air. `length_s` is then
+    /// what was left of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub repeats: Option<u32>,
+    pub again_as: Option<u32>,
+}
+
+impl HoldOrder {
+    /// What the view says in place of the number that a boat has named. Once the order has been given again, its first
+    /// number confirms nothing, since a lost order may have had that too.
+    pub(crate) fn shown_for(&self, named: u32) -> Option<u32> {
+        match self.again_as {
+            Some(again) if named == again => Some(self.number),
+            Some(_) if named == self.number => None,
+            _ => Some(named),
+        }
+    }
 }
 
 impl Addressees {

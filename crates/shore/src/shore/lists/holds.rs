@@ -71,8 +71,9 @@ impl Shore {
     /// Each boat's latest order on the track that shore is attending to, and its hold if there is one to show.
     pub(crate) fn holds(&self) -> BTreeMap<BoatId, (HoldOrder, Option<HoldView>)> {
         let view = |(boat, standing): (BoatId, StandingHold)| {
-            let repeats = standing.counted.and_then(|it| it.repeats);
-            let order = HoldOrder { number: standing.number, length_s: standing.hold.length_s, repeats };
+            let number = standing.first_number();
+            let again_as = Some(standing.number).filter(|&it| it != number);
+            let order = HoldOrder { number, length_s: standing.hold.length_s, again_as };
             (boat, (order, self.show(boat, &standing).filter(|it| it.left_s > 0 || !it.confirmed)))
         };
         self.latest_holds(self.track).into_iter().map(view).collect()

@@ -94,7 +94,10 @@ impl Shore {
             };
         let is_the_latest = is_proven && !self.is_from_a_backup(standing);
         is_needed
-            && match reports.report(boat).map(|it| it.health.shore_hold <= Some(standing.number)) {
+            && match self
+                .report_since_the_loss(reports, boat, standing)
+                .map(|it| it.health.shore_hold <= Some(standing.number))
+            {
                 Some(true) => true,
                 // The higher number may be that of a thief, whom the rotation has shut out.
                 Some(false) => is_the_latest && needs_new_keys,

@@ -100,6 +100,7 @@ impl Shore {
         self.review_bookmark();
         self.review_witnesses(has_neighbours);
         self.review_checkpoint();
+        self.review_hold_numbers();
         self.review_what_awaits_boats();
         if !self.state.branches.awaits_catching_up() {
             self.recovery.review(self.now, has_neighbours, in_doubt);
