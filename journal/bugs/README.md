@@ -609,16 +609,16 @@ The files here whose names begin with a letter are about bugs from before that r
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
 | 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold. Left: its clock stopped too, no boat had heard its order, and that had a length | partly fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | After a second `reunite`, an import on board is refused, though the boat crosses by radio | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | `reunite` asks for ever to retire a track's key that only the other copy declared | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | A boat whose branch founded another track of the same name refuses shore's exports after it has crossed | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | A forked copy of `fleet/` overwrites the signer's memory, and a backup then follows the wrong branch | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | `hold 3s --wait` of 0.3.0 exits with 8 at a newer shore | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | After a second `reunite`, an import on board is refused, though the boat crosses by radio | fixed | [531](../531-what-was-left-of-a-split.md) |
+| 26. Found since 0.3.0 | `reunite` asks for ever to retire a track's key that only the other copy declared | fixed | [531](../531-what-was-left-of-a-split.md) |
+| 26. Found since 0.3.0 | A boat whose branch founded another track of the same name refuses shore's exports after it has crossed | fixed | [531](../531-what-was-left-of-a-split.md) |
+| 26. Found since 0.3.0 | A forked copy of `fleet/` overwrites the signer's memory, and a backup then follows the wrong branch | fixed | [531](../531-what-was-left-of-a-split.md) |
+| 26. Found since 0.3.0 | `hold 3s --wait` of 0.3.0 exits with 8 at a newer shore | fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | An old `fleet/` catches up but keeps its old roster. Left: nothing shows that if the only amendments are rotations | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A hold seems confirmed by a lost order of the same number. Left: the checkpoint names a still higher one | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A local storm looks scattered, and recalls a good release | fixed | [checks](../checks.md#half-an-hour-against-each-change) |

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftnet_node::{BundlePart, Ledger, Ledgers};
 use driftnet_release::{
-    Branch, Chunk, Direct, MAX_RECORD_SIZE, Record, Release, Rollback, Trust, Verified, VerifyError,
+    Branch, Chunk, Content, Direct, MAX_RECORD_SIZE, Record, Release, Rollback, Trust, Verified, VerifyError,
 };
 
 const LABEL: &[u8; 18] = b"driftnet bundle 1\n";
@@ -116,8 +116,8 @@ pub struct BundleReader<R> {
     fulfilled: Vec<Rollback>,
     /// Amendments that contradict the reader's, while a crossing may yet follow them.
     branch: Option<Branch>,
-    /// The branches that the reader has crossed to, until the ledgers have too.
-    crossed: Vec<Branch>,
+    /// The reader has crossed in this part. The station may need a later crossing, so the part takes every amendment.
+    has_crossed: bool,
 }
 
 /// What a station would make of a bundle.
@@ -158,7 +158,7 @@ impl<R: Read> BundleReader<R> {
             chunks_read: 0,
             fulfilled: Vec::new(),
             branch: None,
-            crossed: Vec::new(),
+            has_crossed: false,
         })
     }
 
@@ -178,10 +178,8 @@ impl<R: Read> BundleReader<R> {
             }
             has_deltas |= !part.chunks.is_empty();
             is_from_a_station |= part.records.iter().any(|it| !it.content.is_roots());
-            for branch in self.crossed.drain(..) {
-                ledgers.cross_to(&branch).context(LOSES_A_ROLLBACK)?;
-            }
-            part.records.into_iter().for_each(|record| _ = ledgers.insert(record));
+            ledgers.import(part.records);
+            ensure!(ledgers.trust().fork_with(&self.trust).is_none(), LOSES_A_ROLLBACK);
         }
         ensure!(!(stands_alone && self.may_be_old), NO_FRESH_EXPORT);
         Ok(Inspected { ledgers, published, has_deltas, is_from_a_station })
@@ -229,7 +227,7 @@ impl<R: Read> BundleReader<R> {
 
     fn records(&mut self) -> Result<BundlePart> {
         let (mut part, mut size) = (BundlePart::default(), 0);
-        while self.entry.0 == RECORD && (size < PART_SIZE || self.branch.is_some()) {
+        while self.entry.0 == RECORD && (size < PART_SIZE || self.branch.is_some() || self.has_crossed) {
             size += self.entry.1.len();
             if Branch::follow(&mut self.branch, &self.trust, &self.entry.1) {
                 part.records.extend(self.cross_if_ordered());
@@ -237,6 +235,7 @@ impl<R: Read> BundleReader<R> {
                 break;
             } else if let Some(record) = self.verify_entry()? {
                 self.trust.amend(&record);
+                self.has_crossed &= matches!(record.content, Content::Amendment(_));
                 part.records.push(record);
             }
             let next = read_entry(&mut self.input)?;
@@ -252,7 +251,7 @@ impl<R: Read> BundleReader<R> {
         let Some(branch) = ordered else { return Vec::new() };
         let amendments = branch.amendments().to_vec();
         self.trust = branch.trust().clone();
-        self.crossed.push(branch);
+        self.has_crossed = true;
         amendments
     }
 

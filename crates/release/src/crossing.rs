@@ -7,14 +7,14 @@
 //!
 //! journal/434-crossing-between-branches.md has the argument.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Branch, Change, Epoch, Hash, Keys, Public, Record, RecordId, Rollback, Roster, SigningKey,
-    TrackName, Trust, Verified, Version, role,
+    BoatId, Branch, Change, Declared, Epoch, Hash, Keys, Public, Record, RecordId, Rollback, Roster,
+    SigningKey, TrackName, Trust, Verified, Version, role,
     signed::{self, Statement, Tracked, kind},
 };
 
@@ -46,7 +46,8 @@ pub enum Omission {
     /// The key of this role is still in force.
     Key(&'static str),
     TrackKey(TrackName),
-    /// The other branch must have closed every epoch that this one has begun, since their keys may differ.
+    /// The other branch must have closed every epoch that this one has begun, since their keys may differ. So must it the one in
+    /// which this branch founded a track whose name the other uses too.
     Rotation,
     Rollback(TrackName, Version),
 }
@@ -102,9 +103,8 @@ impl Trust {
             self.generation() > shared.generation() && other.generation() == shared.generation();
         omitted.extend(keeps_frame_key.then_some(Omission::FrameKey));
         omitted.extend(self.retirements_omitted_by(other));
-        omitted.extend(
-            (self.epoch() > shared.epoch() && other.epoch() <= self.epoch()).then_some(Omission::Rotation),
-        );
+        let has_own_epoch = self.epoch() > shared.epoch() && other.epoch() <= self.epoch();
+        omitted.extend((has_own_epoch || self.has_a_rival_track_in(other)).then_some(Omission::Rotation));
         // A rollback under the shared keys verifies on both branches.
         let repeated = Vec::from_iter(repeated.iter().filter_map(|bytes| other.signed_rollback(bytes)));
         let lost = rollbacks.iter().filter(|own| {
@@ -149,11 +149,24 @@ impl Trust {
             ("rollout", revives(|keys| keys.rollout.as_bytes())),
         ];
         let is_retired = |trust: &Self, key| trust.rotations().any(|rotation| rotation.retires(key));
-        let of_tracks = Vec::from_iter(self.declared.iter().filter_map(|it| it.key()));
+        // A key that only this branch has declared needs no retiring, since the other's rotation leaves that declaration out.
+        let reaches_other = |own: &&Arc<Declared>| {
+            other.closing(own.declaration.epoch).is_some_and(|closing| closing.stages.contains(&own.id))
+                || other.declared.iter().any(|it| it.key() == own.key())
+        };
+        let of_tracks = Vec::from_iter(self.declared.iter().filter(reaches_other).filter_map(|it| it.key()));
         let of_tracks = of_tracks.iter().filter(|(_, key)| is_retired(self, key) && !is_retired(other, key));
         let roles =
             roles.into_iter().filter_map(|(role, is_revived)| is_revived.then_some(Omission::Key(role)));
         roles.chain(of_tracks.map(|&(track, _)| Omission::TrackKey(track))).collect()
+    }
+
+    /// Whether both branches have founded a track of one name, and no rotation of the other's has left this one's out. A
+    /// station would then keep its own for good. It fetches no declarations before it crosses, so only the root can tell.
+    fn has_a_rival_track_in(&self, other: &Self) -> bool {
+        let mut standing =
+            self.declared.iter().filter(|it| other.is_open_or_lists(it.declaration.epoch, it.id));
+        standing.any(|it| other.is_founded_otherwise(it))
     }
 
     /// Unlike [`verify`](Self::verify), this needs no declaration of the rollback's track.

@@ -238,6 +238,11 @@ impl Trust {
         self.release_keys(track, self.epoch()).last()
     }
 
+    /// Every key of the track's own that may still sign. There are several if two copies of the fleet's folder each declared one.
+    pub fn own_keys_of(&self, track: TrackName) -> impl Iterator<Item = Public<role::Release>> {
+        self.release_keys(track, self.epoch()).filter(|key| *key != self.keys().release)
+    }
+
     /// The keys that may sign the track's manifests of that epoch, oldest first. More declarations only ever add to these,
     /// so the order in which they arrive cannot make a station believe a manifest that it later should not.
     pub(crate) fn release_keys(
@@ -272,7 +277,7 @@ impl Trust {
     }
 
     /// Of two declarations that found one track, the first to arrive stays, as with two amendments for one place.
-    fn is_founded_otherwise(&self, declared: &Declared) -> bool {
+    pub(crate) fn is_founded_otherwise(&self, declared: &Declared) -> bool {
         declared.factory.iter().any(|new| self.factory_of(new.track()).is_some_and(|known| known != new))
     }
 

@@ -87,7 +87,7 @@ enum KeyRole {
 
 impl Rotate {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet)?.with_exports(&self.records)?;
+        let mut fleet = Fleet::open_with(&self.fleet, &self.records)?;
         let root = fleet.root_key()?;
         let mut named = self.withdraw.iter().filter_map(|(track, _)| *track).chain(self.track);
         named.try_for_each(|track| fleet.ledgers.of(track).map(drop))?;
@@ -95,7 +95,9 @@ impl Rotate {
         fleet.ledgers.iter().try_for_each(|ledger| self.ensure_nothing_forgotten(ledger))?;
         let mut track_key = self.track_key(&fleet)?;
         let (exposed, spared) = self.other_track_keys(&fleet);
-        track_key.iter().chain(&exposed).for_each(|(_, old)| rotation.retire(old));
+        let old_keys =
+            track_key.iter().chain(&exposed).flat_map(|&(track, _)| fleet.trust().own_keys_of(track));
+        old_keys.for_each(|old| rotation.retire(&old));
         if self.keys.contains(&KeyRole::Root) {
             // The roll call is saved with the rotation, or not at all.
             let roll_call =
@@ -229,7 +231,7 @@ pub struct Revoke {
 
 impl Revoke {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet)?.with_exports(&self.catch_up.records)?;
+        let mut fleet = Fleet::open_with(&self.fleet, &self.catch_up.records)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
         let (shore_named, names): (Vec<_>, Vec<_>) =
             self.names.iter().partition(|&name| *name == Nameplate::shore().name);

@@ -72,7 +72,7 @@ impl Recruit {
 
 impl Enrol {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet.fleet)?.with_exports(&self.catch_up.records)?;
+        let mut fleet = Fleet::open_with(&self.fleet.fleet, &self.catch_up.records)?;
         let roster = fleet.roster()?;
         let so_far: Vec<_> = roster.ever_enrolled(fleet.trust()).cloned().collect();
         let mut enrolled = self.finish_earlier(&fleet, &so_far)?;

@@ -201,26 +201,27 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn open(folder: &Path) -> Result<Self> {
+        Self::open_with(folder, &[])
+    }
+
+    /// Adds the records of these exports. Their amendments and declarations are kept by the next [`save`](Self::save).
+    pub fn open_with(folder: &Path, exports: &[PathBuf]) -> Result<Self> {
         let folder = std::path::absolute(folder)?;
         let frame_key = identity::read_frame_key(&folder)
             .context("--fleet must name the folder that `new-fleet` made")?;
         let factory = Data::open(&folder.join(FACTORY))?;
-        let ledgers = read_amendments(&folder, &factory.contents.trust).with_context(|| {
+        let mut ledgers = read_amendments(&folder, &factory.contents.trust).with_context(|| {
             format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
         })?;
-        let ledgers = signed_here::caught_up(&ledgers).unwrap_or(ledgers);
-        Ok(Self { folder, ledgers, frame_key, factory, root_key: OnceLock::new() })
-    }
-
-    /// Adds the records of these exports. Their amendments and declarations are kept by the next [`save`](Self::save).
-    pub fn with_exports(mut self, exports: &[PathBuf]) -> Result<Self> {
         for export in exports {
             // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
-            self.ledgers = carry::read_records(export, None)
-                .and_then(|_| carry::read_records(export, Some(self.ledgers)))
+            ledgers = carry::read_records(export, None)
+                .and_then(|_| carry::read_records(export, Some(ledgers)))
                 .with_context(|| format!("cannot use {}", export.display()))?;
         }
-        Ok(self)
+        // The exports come first, since they show which branch the fleet follows.
+        let ledgers = signed_here::caught_up(ledgers)?;
+        Ok(Self { folder, ledgers, frame_key, factory, root_key: OnceLock::new() })
     }
 
     pub fn trust(&self) -> &Trust {

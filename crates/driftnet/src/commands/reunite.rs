@@ -36,7 +36,7 @@ pub struct Reunite {
 
 impl Reunite {
     pub fn run(self, format: Format) -> Result<()> {
-        let mut fleet = Fleet::open(&self.fleet)?.with_exports(&self.records)?;
+        let mut fleet = Fleet::open_with(&self.fleet, &self.records)?;
         let other = carry::read_branch(&self.other, fleet.trust())?;
         let fork = other.trust().fork_with(fleet.trust()).context(
             "the amendments in --other do not contradict shore's; name the other copy's, or an export from a boat that has them",
@@ -70,6 +70,11 @@ impl Reunite {
                 "Only the other copy has enrolled {}, so enrol those again.\n",
                 list(left_behind.iter().cloned())
             );
+        }
+        for factory in other.iter().map(Ledger::factory) {
+            if fleet.trust().factory_of(factory.track()).is_some_and(|shores| shores != factory) {
+                text += &format!("Each of them takes shore's track {} at its next start.\n", factory.track());
+            }
         }
         format.tell(json!({ "to_enrol_again": left_behind }), text + &fleet.next_step())
     }

@@ -118,3 +118,74 @@ fn a_boat_that_only_the_other_copy_has_enrolled_is_named() {
     harbour
         .refused("reunite --fleet fleet --records records --other fleet/amendments", &["do not contradict"]);
 }
+
+/// The first `reunite` had only the other copy's amendments, which lack the rollback.
+#[test]
+fn a_boat_takes_by_hand_the_second_crossing_if_the_first_lacked_its_rollback() {
+    let mut harbour = split_by(&["rotate release --records records"]);
+    harbour.stop("auk", Signal::TERM);
+    harbour.ok("import records --config coot/driftnet.toml");
+    harbour.ok("rollback 2 --key old/rollout.key --config coot/driftnet.toml");
+    harbour.ok("export coots --records-only --config coot/driftnet.toml");
+    harbour.ok("rotate release --fleet fleet --records records");
+    harbour.ok("rotate root --fleet fleet --records records");
+    harbour.at_shore("import fleet/amendments");
+    harbour.at_shore("export later --records-only");
+    harbour.ok(&format!("{REUNITE} --records later"));
+    let import = "import fleet/amendments --config coot/driftnet.toml";
+    harbour.refused(import, &["lack one of its rollbacks"]);
+
+    harbour.at_shore("rollback 2");
+    harbour.at_shore("export latest --records-only");
+    harbour.ok("reunite --fleet fleet --records latest --other coots");
+    harbour.ok(import);
+    let coot = harbour.status("coot");
+    assert!(coot["amendments"] == 6 && coot["releases"][0]["rolled_back"] == true, "{coot}");
+}
+
+fn rotate_at_shore(harbour: &Harbour, keys: &str, export: &str) {
+    harbour.ok(&format!("rotate {keys} --fleet fleet --records records"));
+    harbour.at_shore("import fleet/amendments");
+    harbour.at_shore(&format!("export {export} --records-only"));
+}
+
+#[test]
+fn a_tracks_key_that_only_the_other_copy_knew_needs_no_retiring() {
+    let harbour = split_by(&[
+        "revoke dunlin brant",
+        "new-track sorter --own-key",
+        "rotate release --track sorter --records records",
+    ]);
+    harbour.ok("revoke brant --fleet fleet");
+    rotate_at_shore(&harbour, "root", "first");
+    rotate_at_shore(&harbour, "root", "later");
+    harbour.ok(&format!("{REUNITE} --records later --revive"));
+    harbour.ok("import fleet/amendments --config coot/driftnet.toml");
+}
+
+#[test]
+fn a_boat_whose_branch_founded_another_track_of_that_name_takes_shores() {
+    let mut harbour = split_by(&["revoke brant", "new-track sorter --model model1"]);
+    harbour.stop("auk", Signal::TERM);
+    harbour.ok("import old/sorter.track --config coot/driftnet.toml");
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.ok("new-track sorter --model model2 --fleet fleet");
+    harbour.at_shore("import fleet/sorter.track");
+    harbour.refused(&format!("{REUNITE} --revive"), &["`driftnet rotate root`"]);
+    rotate_at_shore(&harbour, "root", "first");
+    assert!(
+        harbour.ok(&format!("{REUNITE} --records first --revive")).contains("track sorter at its next start")
+    );
+    harbour.at_shore("import fleet/amendments");
+    harbour.ok("import fleet/amendments --config coot/driftnet.toml");
+
+    harbour.write_model(3);
+    harbour.at_shore("publish model3 --track sorter --key fleet/release.key");
+    harbour.at_shore("export later");
+    harbour.ok("import later --config coot/driftnet.toml");
+    harbour.stop("coot", Signal::TERM);
+    ["auk", "coot"].iter().for_each(|boat| harbour.start(boat));
+    harbour.at_shore("stage 2 --track sorter --percent 100");
+    harbour
+        .wait_until("coot runs shore's track", || harbour.status("coot")["tracks"]["sorter"]["running"] == 2);
+}

@@ -238,3 +238,26 @@ fn and_signs_nothing_with_a_root_key_that_was_retired_there() {
     let harbour = on_one_computer("rotate root --records records");
     harbour.refused("revoke brant --fleet old", &["old copy", "retired"]);
 }
+
+/// `backup/` is as old as `old/`, which has signed on another computer, and then on this one.
+#[test]
+fn a_copy_on_another_branch_does_not_make_the_computer_forget_the_first() {
+    let mut harbour = on_one_computer("revoke auk");
+    harbour.copy("old", "backup");
+    harbour.copy("old", "spare");
+    let here = harbour.environment.insert("XDG_STATE_HOME", harbour.path("elsewhere").display().to_string());
+    harbour.ok("revoke brant --fleet old");
+    harbour.environment.insert("XDG_STATE_HOME", here.unwrap());
+    let warnings = harbour.warnings("label coot --add north --fleet old");
+
+    harbour.refused("revoke coot --fleet backup", &["old copy", "contradict", "--records"]);
+    assert!(warnings.contains("driftnet reunite"), "{warnings}");
+    harbour.at_shore("export later --records-only");
+    harbour.ok("revoke brant --fleet backup --records later");
+    harbour.at_shore("import backup/amendments");
+
+    harbour.ok("reunite --fleet backup --records later --other old/amendments --revive");
+    harbour.at_shore("import backup/amendments");
+    harbour.ok("label coot --add south --fleet spare");
+    harbour.at_shore("import spare/amendments");
+}

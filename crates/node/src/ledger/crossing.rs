@@ -21,6 +21,19 @@ impl Ledgers {
         Some(new)
     }
 
+    /// Inserts the records in order, and crosses at the first of their amendments that the rule allows. The root may have
+    /// signed several crossings, of which only a later one repeats a rollback that these ledgers have.
+    pub fn import(&mut self, records: Vec<Verified<Record>>) {
+        let mut other = None;
+        for record in records {
+            if !self.trust().upholds(&record) && Branch::follow(&mut other, self.trust(), &record.bytes) {
+                other.iter().for_each(|branch| _ = self.cross_to(branch));
+            } else {
+                self.insert(record);
+            }
+        }
+    }
+
     /// Every rollback, with one for each release that a summary forbids.
     pub fn forbidden(&self) -> Vec<Rollback> {
         let by_summary = self.iter().flat_map(|ledger| {

@@ -257,3 +257,26 @@ fn each_omission_is_named() {
         assert_eq!(own.trust().omitted_by(other.trust(), &own.rollbacks(), &[]), omitted);
     }
 }
+
+/// A declaration under a root key that both branches have reaches the other by radio, and its next rotation keeps that.
+#[test]
+fn a_tracks_key_must_be_retired_only_if_the_other_branch_has_kept_it() {
+    let track: TrackName = "sorter".parse().unwrap();
+    let key = Secret::<role::Release>::from_seed([5; 32]).public();
+    for is_kept in [false, true] {
+        let (mut own, mut other) = fork(&[], &[], &[]);
+        let declared = Subject::TrackKey { track, key }.sign(&own.keys.root, own.trust()).unwrap();
+        own.keys.trust.amend(&declared);
+        let keeping = |folder: &Folder, keeps: bool| {
+            let stages = keeps.then_some(declared.id).into_iter().collect();
+            Rotation { keys: folder.trust().keys(), releases: [].into(), stages }
+        };
+        let mut retirement = keeping(&own, true);
+        retirement.retire(&key);
+        own.amend(Change::Rotate(retirement));
+        other.amend(Change::Rotate(keeping(&other, is_kept)));
+        other.rotate([false; 3]);
+        let omitted = own.trust().omitted_by(other.trust(), &[], &[]);
+        assert_eq!(omitted, Vec::from_iter(is_kept.then_some(Omission::TrackKey(track))));
+    }
+}
