@@ -456,16 +456,25 @@ impl Installed {
 
     /// The detector has loaded this version, so the boat has fallen past any newer one that is damaged or set aside.
     pub fn pass_over_newer(&mut self, out: &mut Outputs, ledger: &Ledger, loaded: &Release) {
-        let newer = self.fallbacks(ledger).take_while(|built| built.release.version > loaded.version);
-        let newer: Vec<_> =
-            newer.filter(|built| built.passed_over.is_none()).map(|it| it.release.clone()).collect();
-        for release in &newer {
+        for release in &self.fallbacks_above(ledger, loaded.version) {
             self.pass_over(
                 out,
                 release,
                 if self.is_set_aside(release) { Passed::Refused } else { Passed::Damaged },
             );
         }
+    }
+
+    pub fn pass_over_all_above(&mut self, out: &mut Outputs, ledger: &Ledger, version: Version) {
+        for release in &self.fallbacks_above(ledger, version) {
+            self.pass_over(out, release, Passed::Refused);
+        }
+    }
+
+    /// Those that the boat has not fallen past.
+    fn fallbacks_above(&self, ledger: &Ledger, version: Version) -> Vec<Release> {
+        let newer = self.fallbacks(ledger).take_while(|built| built.release.version > version);
+        newer.filter(|built| built.passed_over.is_none()).map(|it| it.release.clone()).collect()
     }
 
     /// Makes the versions that were left only for damage plain fallbacks again. Returns the newest.

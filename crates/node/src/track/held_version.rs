@@ -1,9 +1,11 @@
 //! A hold keeps a track on the version that it ran when the hold began. A boat that loses that version, to corruption or
 //! with its data folder, returns to it. Only a rollback or a withdrawal gives the hold another version.
 
+use driftnet_base::Time;
 use driftnet_release::Version;
 
 use super::{Shared, Track};
+use crate::{ledger::Ledger, output::Outputs, timers::MIN_HOLD_SAVE_INTERVAL};
 
 impl Track {
     /// Whoever begins a hold expects the version that runs, even if the other kind of hold would return to a newer one.
@@ -14,8 +16,23 @@ impl Track {
         self.shore_hold.forget_beginning();
     }
 
+    /// An old copy of either place may name loads that the boat had fallen past when its hold began. To go back to one is a
+    /// move forward. The launcher has already started the daemon's own versions.
+    fn start_no_higher_than_held(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger) {
+        // A hold that was saved with only moments left may have ended since, and the load may be the later of the two.
+        let is_held = self.activator.held_for(now) > 2 * MIN_HOLD_SAVE_INTERVAL;
+        if let Some(began_on) = self.hold_began_on(now)
+            && is_held
+            && !self.activator.has_begun()
+            && !self.is_the_daemons_own
+        {
+            self.installed.pass_over_all_above(out, ledger, began_on);
+        }
+    }
+
     /// Call before the activator chooses a version.
-    pub(super) fn review_held_version(&mut self, Shared { cx, ledger, gossip, .. }: &mut Shared) {
+    pub(super) fn review_held_version(&mut self, Shared { cx, out, ledger, gossip, .. }: &mut Shared) {
+        self.start_no_higher_than_held(cx.now, out, ledger);
         let Self { installed, activator, hold_began_on, lease_began_on, .. } = self;
         // The ledger lacks a version that is withdrawn, as it does one whose manifest was lost.
         let is_live = |&version: &Version| {

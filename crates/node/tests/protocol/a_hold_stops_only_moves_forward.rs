@@ -247,3 +247,25 @@ fn the_rollback_of_an_old_version_does_not_move_a_boat_that_is_held_on_its_fallb
     hold(&mut boat, Duration::ZERO);
     boat.pass_until(obeys, |boat| boat.has == Some(4));
 }
+
+/// The folder is from a time when the boat ran version 3. The lease is from later, when it had fallen to version 2.
+fn with_an_old_folder(left: Duration) -> Aboard {
+    let mut boat = Aboard::on(3).restart();
+    boat.bench.node.resume_hold(TrackName::DEFAULT, CrewsHold { left, began_on: Some(Version(2)) });
+    boat.pass(60, obeys);
+    boat
+}
+
+#[test]
+fn an_old_folder_that_comes_back_moves_no_held_boat() {
+    let mut boat = restart_held(with_an_old_folder(60 * MINUTE));
+    boat.pass(60, obeys);
+    assert_eq!(boat.loads(), [2, 2]);
+    hold(&mut boat, Duration::ZERO);
+    boat.pass_until(obeys, |boat| boat.has == Some(3));
+}
+
+#[test]
+fn but_a_lease_whose_end_was_not_saved_sends_no_boat_back() {
+    assert_eq!(with_an_old_folder(Duration::from_secs(2)).loads(), [3]);
+}
