@@ -23,8 +23,8 @@ pub struct Contents {
     pub has_run: bool,
     /// See [`Service::is_inherited`](crate::Service::is_inherited).
     pub is_inherited: bool,
-    /// The boat has no right to the track's models, though it must obey their rollbacks.
-    pub has_only_duties: bool,
+    /// The boat has no right to the track's models, though it may have to obey their rollbacks.
+    pub only_relays: bool,
     /// `None` unless the store was [opened by a boat](crate::Store::open_as).
     pub service: Option<Settled>,
     /// With the amendments among `records`.
@@ -96,7 +96,7 @@ impl Contents {
             tracks: Vec::new(),
             has_run: false,
             is_inherited: false,
-            has_only_duties: false,
+            only_relays: false,
             service: None,
             trust,
             records: Vec::new(),

@@ -74,8 +74,7 @@ impl Stock<'_> {
             self.store.disown_files(contents);
         }
         (contents.has_run, contents.is_inherited) = (service.has_run, service.is_inherited);
-        contents.has_only_duties =
-            service.is_inherited && !service.has_run && !contents.trust.is_run_by(track, *boat);
+        contents.only_relays = !service.has_run && !contents.trust.is_run_by(track, *boat);
     }
 
     /// The default track's counts as built even if its folder is gone, and is then repaired. Another track's may never have

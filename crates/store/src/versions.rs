@@ -92,8 +92,7 @@ impl Store {
         let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false));
         let is_own =
             |current: &Release| !contents.is_inherited || contents.fallbacks().any(|it| it == current);
-        current
-            .filter(|current| !contents.must_not_run(current) && is_own(current) && !contents.has_only_duties)
+        current.filter(|current| !contents.must_not_run(current) && is_own(current) && !contents.only_relays)
     }
 
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.

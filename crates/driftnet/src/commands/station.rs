@@ -49,7 +49,13 @@ pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
         }
         Ok(release)
     };
-    let release = recover_track(&data, of_track(&data.contents, config.track)?);
+    let named = of_track(&data.contents, config.track)?;
+    ensure!(
+        !named.only_relays,
+        "this boat's labels leave it off the track {}, so it may load no model of it",
+        config.track
+    );
+    let release = recover_track(&data, named);
     for contents in data.contents.tracks.iter().filter(|it| it.has_run && station.track.is_none()) {
         if let Err(error) = recover_track(&data, contents) {
             warn(format_args!("warning: on the track {}, {error:#}", contents.factory.track()));
