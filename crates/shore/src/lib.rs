@@ -36,8 +36,8 @@ mod view;
 pub use self::{
     delivery::{Delivery, Point, Timing, forecast},
     findings::{
-        Alert, Doubt, Evidence, Finding, Group, PastGroup, PastVerdict, Sample, Trouble, Unproven, Verdict,
-        WithoutFallback,
+        Alert, Doubt, Evidence, Finding, Gravity, Group, PastGroup, PastVerdict, Sample, Trouble, Unproven,
+        Verdict, WithoutFallback,
     },
     keys::{Credentials, Membership, SigningRequest},
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, History, PastRollback, Token},

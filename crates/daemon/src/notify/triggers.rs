@@ -454,6 +454,19 @@ mod tests {
     }
 
     #[test]
+    fn a_doubt_is_told_again_when_it_spreads_to_a_tenth_of_the_boats_and_to_most() {
+        let (mut log, mut triggers) = (Vec::new(), Triggers::since(0));
+        for (worse, told) in [(1, 1), (9, 0), (10, 1), (2, 0), (50, 0), (51, 1), (100, 0)] {
+            let mut action = judged(Verdict::NotEnoughEvidence(Doubt::Inconclusive), true);
+            let AuditAction::Judged { finding, .. } = &mut action else { unreachable!() };
+            (finding.evidence.included, finding.evidence.staged.unhealthy) = (100, worse);
+            log.push(action);
+            let found = triggers.look(&fleet(log.clone(), &[]), &[], Instant::now(), 200);
+            assert_eq!(found.len(), told, "{worse}");
+        }
+    }
+
+    #[test]
     fn each_entry_that_matters_is_told_once_and_history_is_not() {
         let judged = |alert| judged(Verdict::NotEnoughEvidence(Doubt::Suspect), alert);
         let actions = vec![

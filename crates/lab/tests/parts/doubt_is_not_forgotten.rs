@@ -204,3 +204,16 @@ fn two_versions_that_sicken_together_are_both_recalled_within_two_minutes() {
     sea.sail(2 * MINUTE, |boat| if boat.running >= NEW { SICK } else { FAIR });
     check!(sea, sea.is_recalled() && sea.shore.node.ledger().is_rolled_back(&third.release));
 }
+
+/// The release went straight to every boat, so nothing shows whether it or the weather is the cause.
+#[test]
+fn a_doubt_that_spreads_is_entered_again_at_each_step() {
+    let mut sea = Sea::calm();
+    sea.stage(NEW, 100.0);
+    sea.sail(20 * MINUTE, well);
+    for (worse, gravity) in [(5, Gravity::SomeWorse), (25, Gravity::ManyWorse), (BOATS, Gravity::MostWorse)] {
+        sea.sail(12 * MINUTE, sick(|boat| boat <= worse));
+        let finding = sea.shore.last_finding();
+        check!(sea, finding.alert && finding.gravity() == gravity, worse);
+    }
+}

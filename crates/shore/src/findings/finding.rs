@@ -115,6 +115,29 @@ impl Finding {
     }
 }
 
+/// How bad a doubt is. One that lasts is news again only when it reaches a higher step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Gravity {
+    /// Boats are only missing, or have shown too little.
+    NoneWorse,
+    SomeWorse,
+    /// A tenth of the staged boats, and more than the two that may be captured.
+    ManyWorse,
+    MostWorse,
+}
+
+impl Finding {
+    pub fn gravity(&self) -> Gravity {
+        let (worse, staged) = (self.evidence.staged.unhealthy, self.evidence.included);
+        match worse {
+            3.. if 2 * worse > staged => Gravity::MostWorse,
+            3.. if 10 * worse >= staged => Gravity::ManyWorse,
+            0 if self.verdict != Verdict::NotEnoughEvidence(Doubt::Suspect) => Gravity::NoneWorse,
+            _ => Gravity::SomeWorse,
+        }
+    }
+}
+
 fn count_lost(fallen: &[BoatId], tally: &Tally) -> usize {
     fallen.iter().filter(|boat| tally.lost.contains(boat)).count()
 }

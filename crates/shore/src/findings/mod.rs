@@ -13,7 +13,7 @@ mod unproven;
 pub(crate) use self::{alarm::Alarm, scores::Scores};
 pub use self::{
     alert::{Alert, Trouble, WithoutFallback},
-    finding::{Doubt, Evidence, Finding, Group, Verdict},
+    finding::{Doubt, Evidence, Finding, Gravity, Group, Verdict},
     past_verdict::{PastGroup, PastVerdict},
     scores::Sample,
     unproven::Unproven,

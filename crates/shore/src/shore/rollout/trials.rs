@@ -13,7 +13,7 @@ use driftnet_release::{
 
 use super::{audience, case::Prospect, clock::ShoreClock};
 use crate::{
-    findings::{Alarm, Finding, Scores, Verdict},
+    findings::{Alarm, Finding, Gravity, Scores, Verdict},
     log::AuditAction,
     reports::Heard,
     shore::Shore,
@@ -55,8 +55,16 @@ pub(crate) struct Trial {
 #[derive(Clone, Copy)]
 struct Logged {
     verdict: Verdict,
-    alert: bool,
+    /// The gravest entry of the alert, if there is one.
+    alert: Option<Gravity>,
     at: Time,
+}
+
+impl Logged {
+    fn new(now: Time, finding: &Finding, earlier: Option<Self>) -> Self {
+        let gravest = earlier.and_then(|it| it.alert).max(Some(finding.gravity()));
+        Self { verdict: finding.verdict, alert: gravest.filter(|_| finding.alert), at: now }
+    }
 }
 
 impl Judging {
@@ -156,11 +164,12 @@ impl Trial {
         let Finding { verdict, alert, .. } = self.finding;
         let is_trouble = verdict == Verdict::Sick || alert;
         let Some(logged) = self.logged else { return is_newest || is_trouble };
-        let rest = if is_trouble && !logged.alert { MIN_AUDIT_INTERVAL } else { rest };
+        let rest = if is_trouble && logged.alert.is_none() { MIN_AUDIT_INTERVAL } else { rest };
         // Of an older release, or a stage that has passed, only trouble and its end are news.
         let is_open = is_newest && (!self.prospect.has_passed || logged.verdict != Verdict::Healthy);
-        let matters = is_open || is_trouble || logged.alert;
-        let has_changed = (verdict, alert) != (logged.verdict, logged.alert);
+        let matters = is_open || is_trouble || logged.alert.is_some();
+        let has_changed = (verdict, alert) != (logged.verdict, logged.alert.is_some())
+            || alert && Some(self.finding.gravity()) > logged.alert;
         matters && has_changed && (verdict == Verdict::Sick || now - logged.at >= rest)
     }
 }
@@ -184,7 +193,7 @@ impl Shore {
                 trial.is_news(self.now, place == 0, self.audit_rest()) || self.has_new_shortfalls(trial);
             if self.is_in_charge() && is_news {
                 let finding = Box::new(trial.finding.clone());
-                trial.logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
+                trial.logged = Some(Logged::new(self.now, &finding, trial.logged));
                 self.audit(trial.version, AuditAction::Judged { percent: trial.percent, finding }, None);
             }
         }
@@ -246,7 +255,7 @@ impl Shore {
         let mut logged = before.and_then(|trial| trial.logged);
         if let Some(sickness) = self.logged_sickness(release) {
             finding.clone_from(sickness);
-            logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
+            logged = Some(Logged::new(self.now, &finding, None));
         }
         let wants_more_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
             .then(|| before.and_then(|trial| trial.wants_more_since).unwrap_or(self.now));
