@@ -607,13 +607,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 24. The radio's network | `doctor` takes minutes among hundreds of listed neighbours that are away | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
-| 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
+| 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | open | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
+| 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
+| 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | After a second `reunite`, an import on board is refused, though the boat crosses by radio | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | `reunite` asks for ever to retire a track's key that only the other copy declared | open | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A boat whose branch founded another track of the same name refuses shore's exports after it has crossed | open | [checks](../checks.md#half-an-hour-against-each-change) |

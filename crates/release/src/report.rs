@@ -87,7 +87,7 @@ pub struct Health {
     pub score: Option<Score>,
     /// For people: how long it has run that version, over all its starts.
     pub watched_s: u32,
-    /// The version that it ran last, while [`State::running`] is not known.
+    /// The version that it ran last, while [`State::running`] is not known. See also [`Report::is_of_an_heir`].
     pub last_ran: Option<Version>,
     /// While that is known: the staged version that it is to load next, unless that is [`State::newest`]. It travels in
     /// the place of `last_ran`, which a reader then has no other use for.
@@ -158,6 +158,15 @@ impl Health {
 }
 
 impl Report {
+    /// Whether the boat only relays the track, and yet answers for a detector that got a model of it under another name.
+    /// Such a boat speaks once that detector is rid of every version that it knows to be forbidden, or `stop` has failed.
+    pub fn is_of_an_heir(&self) -> bool {
+        let relays = State { waiting: None, ..self.state } == State::of_a_relay(self.state.newest);
+        relays
+            && self.state.waiting.is_none_or(|it| it == Waiting::StopFailed)
+            && self.health.last_ran.is_some()
+    }
+
     /// The first report of a boat next to shore, with nothing to say beyond its state.
     pub fn new(boat: BoatId, state: State) -> Self {
         Self {

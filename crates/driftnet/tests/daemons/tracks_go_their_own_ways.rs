@@ -428,6 +428,35 @@ fn a_boat_that_is_enrolled_again_without_the_label_still_heeds_a_rollback() {
 }
 
 #[test]
+fn and_shore_waits_for_its_word_even_after_a_restart() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    harbour.stop("brant", Signal::TERM);
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.ok("enrol --fleet fleet --out new --announce coot");
+    fs::remove_dir_all(harbour.path("brant/identity")).unwrap();
+    harbour.copy("new/coot/identity", "brant/identity");
+    harbour.at_shore("import fleet/amendments");
+    harbour.start("brant");
+    let of_sorter = |harbour: &Harbour, key: &str| {
+        harbour.status("shore")["tracks"]["sorter"]["fleet"][key].as_array().cloned().unwrap_or_default()
+    };
+    harbour.wait_until("shore knows of its duty", || {
+        of_sorter(&harbour, "audit").iter().any(|it| it["action"]["inherited"]["name"] == "coot")
+    });
+    harbour.stop("brant", Signal::TERM);
+    harbour.on_sorter("rollback 2");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    let is_awaited = |harbour: &Harbour| of_sorter(harbour, "boats").iter().any(|it| it["name"] == "coot");
+    assert!(is_awaited(&harbour), "the all-clear left out a boat that runs the version");
+    harbour.start("brant");
+    harbour.wait_until("its word has come", || !is_awaited(&harbour));
+    assert!(harbour.read("brant/loads").ends_with("stop sorter\n"));
+}
+
+#[test]
 fn also_if_only_a_second_place_that_comes_late_remembers_the_track() {
     let (mut harbour, _) = Harbour::with_sorter("");
     harbour.release_sorter(2, "fleet/release.key");
@@ -457,6 +486,8 @@ fn a_sisters_data_folder_does_not_bring_her_track() {
     ["auk", "brant"].into_iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
     fs::remove_dir_all(harbour.path("auk/data")).unwrap();
     harbour.copy("brant/data", "auk/data");
+    harbour.refused("recover --track sorter --config auk/driftnet.toml", &["labels leave it off the track"]);
+    assert_eq!(harbour.read("auk/data/current@sorter/name"), "s2", "it moved `current`");
     // Every track's first load is due long before a release has come, been built and loaded.
     for version in [2, 3] {
         harbour.refused("guard --track sorter --config auk/driftnet.toml", &[]);

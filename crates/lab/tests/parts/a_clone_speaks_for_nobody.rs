@@ -59,8 +59,8 @@ fn neither_silence_nor_a_restart_ends_the_alert_or_repeats_it() {
     assert!(resolve(&mut shore).unwrap_err().contains("no clone"));
 }
 
-#[test]
-fn nor_does_a_crash_in_the_moment_that_it_is_first_shown() {
+/// The alert has only just been shown.
+fn with_a_new_clone() -> ShoreAlone {
     let mut shore = ShoreAlone::new();
     shore.hear([7], |report| report.boot = 1);
     let is_shown = (0..4000).any(|second| {
@@ -70,8 +70,22 @@ fn nor_does_a_crash_in_the_moment_that_it_is_first_shown() {
         is_alerting(&shore)
     });
     assert!(is_shown);
+    shore
+}
+
+#[test]
+fn nor_does_a_crash_in_the_moment_that_it_is_first_shown() {
+    let mut shore = with_a_new_clone();
     shore.restart();
     assert!(is_alerting(&shore));
+}
+
+#[test]
+fn a_clone_that_is_resolved_in_that_moment_is_forgotten_and_can_be_named_again() {
+    let mut shore = with_a_new_clone();
+    resolve(&mut shore).unwrap();
+    assert!(shore.view().boats[6].report.is_none(), "the word of the hull that has gone still counts");
+    hear_both(&mut shore);
 }
 
 #[test]

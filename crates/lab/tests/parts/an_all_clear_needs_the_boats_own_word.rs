@@ -1,7 +1,7 @@
 //! Which reports clear a boat of a rolled-back version, and which do not.
 
 use driftnet_release::*;
-use driftnet_shore::{Order, Plan};
+use driftnet_shore::{AuditAction, Order, Plan};
 
 use crate::shore_alone::*;
 
@@ -166,4 +166,63 @@ fn a_shore_that_never_had_an_old_versions_manifest_rolls_it_back_and_lists_its_b
     assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
     shore.wait(20);
     assert_eq!(unreverted(&shore), [1, 2, 3]);
+}
+
+/// What a boat says that only relays, and has inherited a detector with this version.
+fn of_an_heir(may_have: Version) -> impl Fn(&mut Report) {
+    move |report| {
+        report.state = State::of_a_relay(Version::FACTORY);
+        report.health = Health { last_ran: Some(may_have), ..Health::default() };
+    }
+}
+
+/// Boat 3 is an heir, and no stage of the version has included it.
+fn rolled_back_with_an_heir_away() -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    let for_all = Stage::for_all(RELEASE.release.id(), NEW, FLEET.trust.epoch());
+    let stage = Stage { percent: 0.5, boats: Some([1].into_iter().collect()), ..for_all };
+    shore.submit(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+    shore.wait(20);
+    shore.hear([3], of_an_heir(NEW));
+    shore.reports.clear();
+    shore.restart();
+    shore.order(Order::Abort(NEW));
+    shore.wait(60);
+    shore
+}
+
+#[test]
+fn an_heir_counts_until_it_says_as_an_heir_that_it_is_rid_of_the_version() {
+    let mut shore = rolled_back_with_an_heir_away();
+    assert_eq!(unreverted(&shore), [1, 3]);
+    let says = |shore: &mut ShoreAlone, amend: &dyn Fn(&mut Report)| {
+        shore.hear([3], amend);
+        shore.reports.clear();
+        shore.wait(70);
+        unreverted(shore)
+    };
+    assert_eq!(says(&mut shore, &of_an_heir(NEW)), [1, 3]);
+    let as_a_plain_relay = |report: &mut Report| {
+        of_an_heir(NEW)(report);
+        report.health.last_ran = None;
+    };
+    assert_eq!(says(&mut shore, &as_a_plain_relay), [1, 3]);
+    assert_eq!(says(&mut shore, &of_an_heir(Version::FACTORY)), [1]);
+    let entries =
+        shore.view().audit.into_iter().filter(|it| matches!(it.action, AuditAction::Inherited { .. }));
+    assert_eq!(entries.count(), 1);
+}
+
+#[test]
+fn an_heir_whose_stop_fails_is_shown_so_until_it_has_succeeded() {
+    let mut shore = rolled_back_with_an_heir_away();
+    shore.hear([3], |report| {
+        of_an_heir(Version::UNKNOWN)(report);
+        report.state.waiting = Some(Waiting::StopFailed);
+    });
+    assert_eq!(shore.view().boats[2].no_fallback, Some(Waiting::StopFailed));
+    assert_eq!(unreverted(&shore), [1, 3]);
+    shore.hear([3], of_an_heir(Version::UNKNOWN));
+    assert_eq!(unreverted(&shore), [1]);
+    assert_eq!(shore.view().boats[2].report, None);
 }

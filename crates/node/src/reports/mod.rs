@@ -20,6 +20,7 @@ mod turns;
 pub use self::timers::HEARTBEAT;
 pub(crate) use self::{
     monitor::{Monitor, wanted_metrics},
+    relayed::Heir,
     reporter::Reporter,
     state::state,
 };

@@ -2,9 +2,11 @@
 //!
 //! A label's declaration replaces the last, so the records cannot say who has run a track. After a rollback, only the
 //! boat's own word clears it. Shore sends no receipt, so the boat repeats itself, ever more seldom.
+//!
+//! Nor can the records say which boat is an [`Heir`], so such a boat speaks even before any rollback.
 
 use driftnet_base::{Time, backoff};
-use driftnet_release::{Epoch, Stage, Stamp};
+use driftnet_release::{Epoch, Stage, Stamp, Version};
 
 use super::{
     rota,
@@ -12,11 +14,19 @@ use super::{
 };
 use crate::{air::Interface, context::Context, ledger::Ledger, routing::Router, wire::Priority};
 
+/// A boat that only relays a track, whose detector may have a model of it from before the boat had this name.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Heir {
+    /// The newest version that the detector is known to have been given.
+    pub may_have: Version,
+    pub has_stop_failed: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Relayed {
     /// The list that the boat last looked at, and what then called for its word: shore's boot, the epoch and the rollbacks.
     seen: Stamp,
-    occasion: Option<(u32, Epoch, usize)>,
+    occasion: Option<(u32, Epoch, usize, Option<Heir>)>,
     due_at: Option<Time>,
     times_told: u32,
     rests_until: Time,
@@ -30,14 +40,18 @@ impl Relayed {
         interface: &Interface,
         ledger: &Ledger,
         router: &Router,
+        heir: Option<Heir>,
     ) -> Option<Stamp> {
         let stamp = router.flood.list()?.stamp;
         if std::mem::replace(&mut self.seen, stamp) != stamp {
             let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
-            let rollbacks = rolled_back.filter(|it| ledger.stages(it).iter().any(Stage::is_for_all)).count();
+            let rollbacks = match heir {
+                Some(_) => ledger.rolled_back_versions().count(),
+                None => rolled_back.filter(|it| ledger.stages(it).iter().any(Stage::is_for_all)).count(),
+            };
             let epoch = ledger.trust().epoch();
-            let occasion =
-                (rollbacks > 0 || epoch > Epoch::FIRST).then_some((stamp.shore_boot, epoch, rollbacks));
+            let must_speak = rollbacks > 0 || epoch > Epoch::FIRST || heir.is_some();
+            let occasion = must_speak.then_some((stamp.shore_boot, epoch, rollbacks, heir));
             if std::mem::replace(&mut self.occasion, occasion) != occasion {
                 (self.times_told, self.rests_until, self.due_at) = (0, cx.now, None);
             }

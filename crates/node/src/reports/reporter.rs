@@ -17,7 +17,7 @@ use super::{
     Monitor,
     flood_timer::FloodTimer,
     progress::DownloadProgress,
-    relayed::Relayed,
+    relayed::{Heir, Relayed},
     rota,
     timers::{DIAGNOSIS_INTERVAL, FIRST_LIST_TIMEOUT, FIRST_REPEAT, FIRST_REQUEST_REPEAT, HEARTBEAT},
 };
@@ -227,9 +227,12 @@ impl Reporter {
         interface: &Interface,
         ledger: &Ledger,
         router: &mut Router,
+        heir: Option<Heir>,
     ) {
-        if let Some(stamp) = self.relayed.take_turn(cx, interface, ledger, router) {
-            let bare = Report::new(cx.id, State::of_a_relay(ledger.newest_live().version));
+        if let Some(stamp) = self.relayed.take_turn(cx, interface, ledger, router, heir) {
+            let mut bare = Report::new(cx.id, State::of_a_relay(ledger.newest_live().version));
+            bare.health.last_ran = heir.map(|it| it.may_have);
+            bare.state.waiting = heir.filter(|it| it.has_stop_failed).map(|_| Waiting::StopFailed);
             let report = Report {
                 track: ledger.track(),
                 boot: self.boot,
@@ -238,7 +241,8 @@ impl Reporter {
                 ..bare
             };
             let report = report.sign(&self.key, ledger.trust());
-            router.relay.post(cx, interface, Envelope { priority: Priority::Whenever, report });
+            let priority = heir.map_or(Priority::Whenever, |_| Priority::Soon);
+            router.relay.post(cx, interface, Envelope { priority, report });
         }
     }
 

@@ -1,9 +1,12 @@
 //! The scores of a track's detector, and the reports that tell shore of them.
 
-use driftnet_release::{Diagnosis, Health, Waiting};
+use driftnet_release::{Diagnosis, Health, Version, Waiting};
 
 use super::{Shared, Track};
-use crate::reports::{self, Reporter};
+use crate::{
+    install::Stop,
+    reports::{self, Heir, Reporter},
+};
 
 impl Track {
     /// The `health` command has ended. `metrics` is empty if it failed or hung, and `None` if it could not be run.
@@ -44,9 +47,15 @@ impl Track {
         };
         let Shared { cx, interfaces, out, ledgers, ledger, gossip, table, router } = shared;
         if self.only_relays {
-            // That report would clear the boat of the rollback.
-            if activator.suspicion(cx.now).is_none() {
-                reporter.report_as_relay(cx, interfaces.homeward(), ledger, router);
+            let heir = (self.is_inherited && !self.is_the_daemons_own).then(|| Heir {
+                may_have: activator.may_have().map(|it| it.version).max().unwrap_or(Version::UNKNOWN),
+                has_stop_failed: activator.stop().is_some_and(|it| it != Stop::Confirmed),
+            });
+            // Unless it tells of a failure, that report clears the boat of every rollback.
+            let is_rid = activator.suspicion(cx.now).is_none()
+                && !activator.may_have().any(|it| ledger.is_rolled_back(it));
+            if is_rid || heir.is_some_and(|it| it.has_stop_failed) {
+                reporter.report_as_relay(cx, interfaces.homeward(), ledger, router, heir);
             }
             return monitor.save(cx.now, out);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Hold, TrackName, Version};
+use driftnet_release::{BitSet, BoatId, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Counted, EntryId, OwnStage, Position, Runners, Sharing, State, Term};
@@ -199,6 +199,11 @@ pub enum AuditAction {
         hashes: Vec<TokenHash>,
     },
     PastVerdict(Box<PastVerdict>),
+    /// The boat lacks the track's label, and has said that its detector may have a model of it from under another name.
+    Inherited {
+        boat: BoatId,
+        name: String,
+    },
     /// A stored entry that this program cannot read. A later release may have written it.
     Unreadable {
         why: String,

@@ -14,7 +14,10 @@ use driftnet_release::{
 };
 
 use super::boots::{Boots, Span};
-use crate::timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY, SERIAL_LEAD};
+use crate::{
+    log::Clones,
+    timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY, SERIAL_LEAD},
+};
 
 /// How many lists shore remembers the time of, which covers at least ten minutes.
 const LISTS_KEPT: usize = 64;
@@ -45,14 +48,25 @@ pub struct ReportTable {
     /// When each of the latest lists was signed.
     signed: Recent<(Stamp, Time), LISTS_KEPT>,
     rows: BTreeMap<BoatId, Row>,
-    /// For each boat that has said that it never ran the track: the newest version that it knew, and a time before it spoke.
-    relays: BTreeMap<BoatId, (Version, Time)>,
+    /// The latest word of each boat that has said that it never ran the track.
+    relays: BTreeMap<BoatId, Relayed>,
+    /// The boats that have said in this run that they are [heirs](Report::is_of_an_heir).
+    heirs: BTreeSet<BoatId>,
     /// When this run first saw that each version is rolled back or withdrawn.
     forbidden_since: BTreeMap<Version, (Time, Fate)>,
     /// The boats whose last word is too old to clear them of such a version.
     to_ask_again: Vec<BoatId>,
     /// The boats that have a clone, according to shore's log.
-    clones: BTreeSet<BoatId>,
+    clones: Clones,
+}
+
+/// What a boat has said of a track that it only relays.
+pub(crate) struct Relayed {
+    /// The newest version that it knew.
+    pub newest: Version,
+    /// What the detector may have, if the boat is an heir.
+    pub inherited: Option<Version>,
+    written_after: Time,
 }
 
 /// A boat's latest report that names a model. It names none while it loads one, and its detector may then still have the last.
@@ -158,9 +172,10 @@ impl ReportTable {
             signed: Recent::default(),
             rows: BTreeMap::new(),
             relays: BTreeMap::new(),
+            heirs: BTreeSet::new(),
             forbidden_since: BTreeMap::new(),
             to_ask_again: Vec::new(),
-            clones: BTreeSet::new(),
+            clones: Clones::default(),
         }
     }
 
@@ -194,10 +209,9 @@ impl ReportTable {
     /// Ignores a report that is a repeat, or was overtaken on its way.
     pub fn enter(&mut self, now: Time, report: Verified<Report>) {
         let signed = self.signed.iter().find(|(stamp, _)| *stamp == report.stamp).map(|&(_, at)| at);
+        self.heirs.extend(report.is_of_an_heir().then_some(report.boat));
         if report.state == State::of_a_relay(report.state.newest) {
-            let known = self.relays.get(&report.boat).map(|&(_, at)| at);
-            let word = signed.filter(|_| signed > known).map(|at| (report.state.newest, at));
-            return self.relays.extend(word.map(|word| (report.boat, word)));
+            return signed.into_iter().for_each(|at| self.enter_relayed(&report, at));
         }
         let signs_lists = self.stamp.shore_boot == self.boot;
         let is_current = report.stamp.shore_boot == self.boot;
@@ -249,6 +263,22 @@ impl ReportTable {
         (row.report, row.is_current, row.heard_at) = (report, is_current, now);
     }
 
+    fn enter_relayed(&mut self, report: &Report, written_after: Time) {
+        let boat = report.boat;
+        let failure = self.report(boat).filter(|it| it.is_of_an_heir());
+        let is_overtaken = self.relays.get(&boat).is_some_and(|it| it.written_after >= written_after)
+            || failure
+                .is_some_and(|it| it.stamp.shore_boot == report.stamp.shore_boot && it.stamp > report.stamp);
+        if is_overtaken {
+            return;
+        }
+        if failure.is_some() {
+            self.rows.remove(&boat);
+        }
+        let (newest, inherited) = (report.state.newest, report.health.last_ran);
+        self.relays.insert(boat, Relayed { newest, inherited, written_after });
+    }
+
     pub fn report(&self, boat: BoatId) -> Option<&Report> {
         self.rows.get(&boat).map(|row| &*row.report)
     }
@@ -272,10 +302,14 @@ impl ReportTable {
         self.rows.get(&boat)?.last_ran.as_ref()
     }
 
-    /// The newest version that the boat knew, if it has said since this one was forbidden that it never ran the track.
-    pub(crate) fn relayed_after(&self, boat: BoatId, version: Version) -> Option<Version> {
-        let &(newest, written_after) = self.relays.get(&boat)?;
-        (written_after >= self.forbidden_since(version)?).then_some(newest)
+    /// The boat's word that it never ran the track, if it has given that since this version was forbidden.
+    pub(crate) fn relayed_after(&self, boat: BoatId, version: Version) -> Option<&Relayed> {
+        let since = self.forbidden_since(version)?;
+        self.relays.get(&boat).filter(|word| word.written_after >= since)
+    }
+
+    pub(crate) fn heirs(&self) -> &BTreeSet<BoatId> {
+        &self.heirs
     }
 
     /// Takes all the versions that are rolled back or withdrawn. No word on one release counts for the next with its number.
@@ -335,21 +369,22 @@ impl ReportTable {
     /// The boats of which two are running, though the log does not say so.
     pub(crate) fn new_clones(&self, now: Time) -> impl Iterator<Item = BoatId> {
         let overlapping = self.rows.iter().filter(move |(_, row)| row.boots.overlap(now));
-        overlapping.map(|(&boat, _)| boat).filter(|boat| !self.clones.contains(boat))
+        overlapping.map(|(&boat, _)| boat).filter(|boat| !self.clones.standing.contains(boat))
     }
 
     /// Takes the clones that the log has. What was said in the name of one that it no longer has may be the word of the boat
     /// that has gone, and is forgotten.
-    pub(crate) fn follow_clones(&mut self, logged: &BTreeSet<BoatId>) {
-        for boat in self.clones.difference(logged) {
-            self.rows.remove(boat);
-            self.relays.remove(boat);
+    pub(crate) fn follow_clones(&mut self, logged: &Clones) {
+        for boat in logged.ended_since(&self.clones) {
+            self.rows.remove(&boat);
+            self.relays.remove(&boat);
         }
         self.clones.clone_from(logged);
     }
 
-    pub(crate) fn is_cloned(&self, boat: BoatId) -> bool {
-        self.clones.contains(&boat)
+    /// The log's clones, as this table last took them.
+    pub(crate) fn clones(&self) -> &Clones {
+        &self.clones
     }
 
     /// Whether some boat has seemed to be two since the latest list, so that it takes another to tell.

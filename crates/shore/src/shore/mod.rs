@@ -290,6 +290,7 @@ impl Shore {
                 shore.follow_delivery();
                 shore.watch_for_lost_bytes();
                 shore.log_boats_without_fallback();
+                shore.log_heirs();
                 shore.log_alerts();
             });
         }

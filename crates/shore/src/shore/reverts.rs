@@ -2,6 +2,7 @@
 //!
 //! A boat that could have got such a version counts until its own signed report clears it. No wall clock takes part, and a
 //! restart of shore forgets only the good news. Once a rotation or a restore may have hidden a stage, every boat could have.
+//! So could a boat that says that its detector got a model under another name, until it names a model of its own.
 
 use std::{
     cmp::Ordering,
@@ -13,7 +14,7 @@ use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, State, Version, Wa
 
 use super::Shore;
 use crate::{
-    log::{Exposures, Runners},
+    log::{AuditAction, Exposures, Runners},
     reports::{Fate, LastRan},
     timers::REVERT_QUESTION_DELAY,
 };
@@ -61,6 +62,7 @@ impl Shore {
         let (ledger, state) = (self.node.ledger_of(self.track), self.state.track(self.track));
         let mut exposures = state.exposures.clone();
         self.missed(ledger).iter().for_each(|missed| exposures.note_runners(missed));
+        exposures.heirs.extend(self.reports.heirs());
         let mut versions = BTreeMap::new();
         for release in ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it)) {
             let (version, stages) = (release.version, ledger.stages(release));
@@ -88,19 +90,20 @@ impl Shore {
     pub(crate) fn reverts_of(&self, boat: BoatId, forbidden: &Forbidden) -> Reverts {
         let (is_on_track, word) =
             (self.node.ledger().trust().is_run_by(self.track, boat), self.reports.last_ran(boat));
+        let is_heir = word.is_none() && forbidden.exposures.heirs.contains(&boat);
         let is_exposed = |(&version, Recalled { stages, are_all, .. }): (&Version, &Recalled)| {
-            let ran_the_track = is_on_track || forbidden.exposures.could_get(boat, version);
-            let is_for_it = |it: &&Stage| it.includes(boat) && (ran_the_track || !it.is_for_all());
+            let ran_the_track = is_on_track || is_heir || forbidden.exposures.could_get(boat, version);
+            let is_for_it = |it: &&Stage| is_heir || it.includes(boat) && (ran_the_track || !it.is_for_all());
             let could_get = ran_the_track && !are_all || stages.iter().any(is_for_it);
             (could_get || word.is_some_and(|it| it.state.running == Some(version))).then_some(version)
         };
         let exposed_to: Vec<_> = forbidden.versions.iter().filter_map(is_exposed).collect();
         let is_left = |&version: &Version| {
             let Some(word) = word else {
-                return self
-                    .reports
-                    .relayed_after(boat, version)
-                    .is_some_and(|newest| !forbidden.bars(&newest));
+                // An heir that has fallen back to an earlier program knows nothing of its duty.
+                return self.reports.relayed_after(boat, version).is_some_and(|it| {
+                    !forbidden.bars(&it.newest) && it.inherited.map_or(!is_heir, |it| !forbidden.bars(&it))
+                });
             };
             let is_just_barred = forbidden.bars(&version) && self.reports.was_succeeded(version);
             self.reports.since_start(boat).is_some()
@@ -161,6 +164,19 @@ impl Shore {
             boats.filter(must_be_asked).filter(|&it| !trust.is_revoked(it) && !self.is_cloned(it)).collect();
         let fates = forbidden.versions.iter().map(|(&version, it)| (version, it.fate)).collect();
         self.reports.note_forbidden(self.now, fates, boats);
+    }
+
+    /// Enters each heir once, so that a restart does not forget one that has sailed off.
+    pub(crate) fn log_heirs(&mut self) {
+        let logged = &self.state.track(self.track).exposures.heirs;
+        for boat in Vec::from_iter(self.reports.heirs() - logged) {
+            if let Some(member) = self.credentials.roster.member(self.node.ledger().trust(), boat)
+                && self.troubles.heirs_being_logged.insert(boat)
+            {
+                let action = AuditAction::Inherited { boat, name: member.name.clone() };
+                self.write_down(self.newest_version(), action, None);
+            }
+        }
     }
 
     /// What the entry of this record must say of the labels, which a later declaration may replace.

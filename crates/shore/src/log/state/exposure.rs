@@ -22,6 +22,9 @@ pub(crate) struct Exposures {
     pub restored_at: Option<Version>,
     /// The highest serial number of a declaration that `runners` takes into account.
     pub declared: u32,
+    /// The boats that have said that their detector got a model of the track under another name. No label or stage shows which.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub heirs: BTreeSet<BoatId>,
     /// Every boat that labels have ever put on the track. Each is in one group, that of the last time that they did.
     runners: Vec<Runners>,
 }

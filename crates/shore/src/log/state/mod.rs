@@ -5,6 +5,7 @@
 //! the signed stages, so the two can never disagree.
 
 mod branches;
+mod clones;
 mod exposure;
 mod instructions;
 mod own_stages;
@@ -21,9 +22,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{BoatId, TrackName, Version};
+use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::clones::Clones;
 pub(crate) use self::exposure::{Exposures, Runners};
 pub(crate) use self::instructions::{Counted, StandingHold};
 pub(crate) use self::own_stages::{OwnStage, OwnStages};
@@ -34,7 +36,7 @@ pub use self::{releases::PastRollback, tokens::Token};
 use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
-    findings::{Alert, WithoutFallback},
+    findings::WithoutFallback,
     orders::Rollout,
 };
 
@@ -70,9 +72,8 @@ pub(crate) struct State {
     /// Every restore in the log. Each overrules whatever was written without knowing of it, wherever that stands.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub restores: BTreeSet<EntryId>,
-    /// The boats of which shore has seen two, until the operator says that one has gone.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub clones: BTreeSet<BoatId>,
+    #[serde(skip_serializing_if = "Clones::is_unused")]
+    pub clones: Clones,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -127,11 +128,7 @@ impl State {
         if let AuditAction::Amended { number, .. } = entry.action {
             self.amendments = self.amendments.max(number);
         }
-        match entry.action {
-            AuditAction::Alerted(Alert::Cloned { boat, .. }) => _ = self.clones.insert(boat),
-            AuditAction::Cleared(Alert::Cloned { boat, .. }) => _ = self.clones.remove(&boat),
-            _ => {}
-        }
+        self.clones.apply(&entry.action);
         self.instructions.apply(entry);
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
         if !entry.track.is_default() {
@@ -205,6 +202,7 @@ impl State {
             // A thief's number can be far ahead, and must not outrank every later order.
             Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
             Published { .. } => self.exposures.reused.extend(self.exposures.recalled.get(&entry.version)),
+            Inherited { boat, .. } => _ = self.exposures.heirs.insert(*boat),
             WithoutFallback(boats) => self.without_fallback = boats.clone(),
             &Delivered { delta_bytes, timing, radio } => {
                 self.deliveries.push(PastDelivery { delta_bytes, timing, radio });

@@ -13,7 +13,8 @@ use crate::{findings::Alert, log::AuditAction, orders::Refusal, shore::Shore, ti
 
 impl Shore {
     pub(crate) fn is_cloned(&self, boat: BoatId) -> bool {
-        self.state.clones.contains(&boat) || self.reports.is_cloned(boat)
+        let logged = &self.state.clones;
+        logged.standing.contains(&boat) || logged.ended_since(self.reports.clones()).any(|it| it == boat)
     }
 
     /// An alert that has been shown must outlast a crash, so it waits for the log unless that is stuck.
@@ -22,7 +23,7 @@ impl Shore {
             || self.saving_since.is_some_and(|since| now - since >= DISK_TIMEOUT)
             || self.may_be_old_unasked(now).is_some();
         let unlogged = self.reports.new_clones(now).filter(|_| is_stuck);
-        let boats = BTreeSet::from_iter(unlogged.chain(self.state.clones.iter().copied()));
+        let boats = BTreeSet::from_iter(unlogged.chain(self.state.clones.standing.iter().copied()));
         boats.into_iter().filter_map(|boat| self.clone_alert(boat))
     }
 
@@ -36,8 +37,9 @@ impl Shore {
     /// Tells the track's reports of the clones that the log has, and the log of those that the reports have just shown.
     pub(super) fn log_clones(&mut self) {
         let logged = &self.state.clones;
+        let ended = BTreeSet::from_iter(logged.ended_since(self.reports.clones()));
+        self.troubles.clones_being_logged.retain(|it| !logged.standing.contains(it) && !ended.contains(it));
         self.reports.follow_clones(logged);
-        self.troubles.clones_being_logged.retain(|boat| !logged.contains(boat));
         for boat in Vec::from_iter(self.reports.new_clones(self.now).filter(|_| self.track.is_default())) {
             if let Some(alert) =
                 self.clone_alert(boat).filter(|_| self.troubles.clones_being_logged.insert(boat))
@@ -49,7 +51,7 @@ impl Shore {
 
     /// The operator says that only one boat still has this name.
     pub(crate) fn resolve_clone(&mut self, ticket: Ticket, name: String) -> Result<(), Refusal> {
-        let mut logged = self.state.clones.iter().filter_map(|&boat| self.clone_alert(boat));
+        let mut logged = self.state.clones.standing.iter().filter_map(|&boat| self.clone_alert(boat));
         let alert = logged.find(|it| matches!(it, Alert::Cloned { name: cloned, .. } if *cloned == name));
         let alert = alert.ok_or(Refusal::NotCloned(name))?;
         self.audit(self.newest_version(), AuditAction::Cleared(alert), Some(ticket));

@@ -22,6 +22,8 @@ pub(crate) struct Troubles {
     pub alerted: Vec<Alert>,
     /// The clones that this run has entered, and that have yet to come back from the log.
     clones_being_logged: BTreeSet<BoatId>,
+    /// The heirs that this run has entered.
+    pub heirs_being_logged: BTreeSet<BoatId>,
     /// When the boats with no fallback were last written down.
     no_fallback_logged_at: Option<Time>,
     /// The versions that shore should have, and that no station is known to, and since when.

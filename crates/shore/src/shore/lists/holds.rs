@@ -101,6 +101,6 @@ impl Shore {
 
 /// A boat with a clone confirms nothing, since the other may lack the hold.
 pub(super) fn has_confirmed(reports: &ReportTable, boat: BoatId, standing: &StandingHold) -> bool {
-    !reports.is_cloned(boat)
+    !reports.clones().standing.contains(&boat)
         && reports.report(boat).is_some_and(|it| it.health.shore_hold == Some(standing.number))
 }

@@ -1,0 +1,49 @@
+# Heirs, holds and spreading doubts
+
+These mend five finds of [the half-hour checks](checks.md#half-an-hour-against-each-change).
+
+## An heir is left out of the all-clear
+
+**The problem.** A hull that is enrolled again without a track's label keeps that detector's model. We call it an heir. It stops the detector at a rollback, but
+no label or stage names its new number, so shore did not wait for it. If it was out of range, shore gave the all-clear while it ran the version.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Count every boat that was enrolled after the version | Each new boat on the dock would hold up every all-clear, on tracks that it never had. |
+| Have the heir report as a boat of the track | It names no model, so it could never be cleared, and shore would page for a boat with no model. |
+| A new kind of report | A shore on 0.3.0 would refuse it. |
+| **The relay's usual word, with the version that the detector may have in `last_ran`** | Taken. An older shore reads it as before. |
+
+The heir says so at each start of its own and of shore's, and after every rollback. Shore enters `Inherited` in its log once, with a stand-in for 0.3.0. From then on the
+boat counts for every staged version that is forbidden, whoever the stages named, until it names a model of its own. Only an heir's word clears it. The
+plain word of a relay does not, since a boat that has fallen back to 0.3.0 knows nothing of its duty. A `stop` that fails is reported, which it was not before.
+
+**Cost.** An absent heir is listed even for a version that was published after it was enrolled. It cannot be sure what it runs, and neither can shore. An heir that loses both
+places stays listed until it gets the label or is revoked. A boat that was given a sister's data folder is an heir too.
+
+**What is left.** Shore cannot list an heir that it has never heard. The hull's old name is listed then, even if it is revoked.
+
+## An old copy moves a held boat
+
+A start loads the newest version that the boat's marks call loaded, and a hold bars only moves forward. An old `data/` brings marks from before the boat fell back, and so does an
+old second place with a higher serial number. We first looked for a rule to rank the two places' marks. There is none, since the copies may have forked.
+
+Each hold is saved with the version that it began on. So a start now passes over every newer version, whatever the marks say, and the return to one waits for the hold. The
+version in the second place's `HeldOn` would not do, because an old copy of that can be too low.
+
+The end of a hold is saved up to two seconds late, and a boat can load and lose power in that time. So a hold with only four seconds left sends no boat back.
+
+## A doubt that spreads
+
+One doubt was one notification, and shore entered no new verdict while its kind stayed the same. So after one worse boat, a fall of the whole fleet told nobody. A doubt now has
+four steps: no boat worse, some, a tenth, and most. Shore enters it, and the notification goes out, when it first reaches a step. We rejected "twice as many as last time", which
+can page ten times in a fleet of 900.
+
+## A clone that comes and goes between two looks
+
+Shore forgot a cloned boat's reports when the boat left the log's set of clones, and compared that set once a second. A clone that was resolved within that second was never seen in
+it. The reports of the hull that had gone then still counted, on every track, and that run of shore could never enter the clone again. The state now counts the resolutions.
+
+## `recover` on a track that the boat only relays
+
+It linked the track's first version. It now refuses, as `guard` does, whether or not the folder was a sister's.
