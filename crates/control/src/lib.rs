@@ -23,5 +23,6 @@ pub mod status;
 
 pub use client::Client;
 pub use requests::{
-    About, Call, Denied, Refused, Reply, Request, Silent, Traffic, Unanswered, Who, ledgers_from, wire,
+    About, Call, Denied, RadioTraffic, Refused, Reply, Request, Silent, Traffic, Unanswered, Who,
+    ledgers_from, wire,
 };

@@ -16,7 +16,7 @@ use driftnet_release::{Content, Licence, Record, Trust, Verified};
 use driftnet_store::{Contents, Identity};
 
 use crate::{
-    config::Config,
+    config::{Config, Radio},
     files, identity,
     probe::{GROUPS, Probe, ProbeKey},
     radio_socket,
@@ -105,16 +105,23 @@ pub fn complete(config: &Config, contents: &Contents) -> io::Result<()> {
 /// For a boat that has no charter anywhere. A neighbour cannot pass off another, since it must fit the boat's licence.
 pub fn ask_neighbours(config: &Config) -> Result<Option<Trust>> {
     let key = ProbeKey::new(&identity::read_frame_key(&config.identity)?);
-    let (socket, mut buffer) = (radio_socket::bind(&config.radio, config.radio.bind)?, [0; MAX_DATAGRAM]);
-    socket.set_nonblocking(true)?;
+    let open =
+        |(_, radio): (_, &Radio)| anyhow::Ok((radio.everyone(), radio_socket::bind(radio, radio.bind)?));
+    let (sockets, errors): (Vec<_>, Vec<_>) = config.radios().map(open).partition(Result::is_ok);
+    // One radio is enough.
+    let sockets: Vec<_> =
+        if sockets.is_empty() { errors } else { sockets }.into_iter().collect::<Result<_>>()?;
+    let mut buffer = [0; MAX_DATAGRAM];
     for group in (0..ROUNDS).flat_map(|_| 0..GROUPS) {
         let question = key.seal(&Probe::CharterWanted { group }, 0);
         // One neighbour that cannot be reached says nothing of the others.
-        config.radio.everyone().iter().for_each(|to| _ = socket.send_to(&question, to));
+        for (everyone, socket) in &sockets {
+            everyone.iter().for_each(|to| _ = socket.send_to(&question, to));
+        }
         thread::sleep(ANSWER_TIMEOUT);
         // The bound keeps a flood of frames from holding up the start.
         for _ in 0..10_000 {
-            let Ok(len) = socket.recv(&mut buffer) else { break };
+            let Some(len) = sockets.iter().find_map(|(_, it)| it.recv(&mut buffer).ok()) else { break };
             if let Some(Probe::Charter(bytes)) = key.open(&buffer[..len])
                 && let Ok(charter) = Trust::from_bytes(bytes)
                 && fits(config, &charter, chain(config))

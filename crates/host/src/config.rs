@@ -2,6 +2,7 @@
 
 mod api;
 mod notify;
+mod radios;
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{Coordinates, Hook, LEAST_SHARE, Position, RadioKind, Retention, transfer};
+use driftnet_node::{Coordinates, Hook, Position, RadioKind, RadioNumber, Retention, transfer};
 use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +57,11 @@ pub struct Config {
     pub second: PathBuf,
     #[serde(default = "default_identity")]
     pub identity: PathBuf,
+    /// The first radio.
     pub radio: Radio,
+    /// The further ones.
+    #[serde(default, deserialize_with = "radios::numbered")]
+    pub radios: BTreeMap<RadioNumber, Radio>,
     pub position: Option<PositionSource>,
     #[serde(default)]
     pub transfer: transfer::Config,
@@ -127,11 +132,6 @@ impl Config {
         self.data.join(driftnet_store::current_link(self.track))
     }
 
-    pub fn strategy(&self) -> Result<Box<dyn transfer::Strategy>> {
-        self.transfer.check_cap(self.radio.nominal()).map_err(anyhow::Error::msg)?;
-        self.transfer.build(self.radio.kind).map_err(anyhow::Error::msg)
-    }
-
     fn parse(text: &str) -> Result<Self> {
         toml::from_str::<Self>(text)?.checked()
     }
@@ -139,17 +139,7 @@ impl Config {
     /// Checks what one key alone cannot show, in a config that has just been deserialized.
     pub fn checked(self) -> Result<Self> {
         let mut config = self;
-        let radio = &config.radio;
-        ensure!(
-            radio.broadcast().is_some() || !radio.neighbours.is_empty(),
-            "[radio] does not say where frames go: set `interface`, `broadcast` or `neighbours`"
-        );
-        ensure!(
-            radio.kind == RadioKind::Links || radio.neighbours.is_empty(),
-            "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
-        );
-        ensure!((LEAST_SHARE..=1.0).contains(&radio.share), "`share` must be from {LEAST_SHARE} to 1");
-        config.strategy()?;
+        config.check_radios()?;
         ensure!(config.upgrade.look_back_after.as_secs() >= 60, "`look_back_after` must be a minute or more");
         let twice = config.tracks.insert(TrackName::DEFAULT, config.detector.clone());
         ensure!(twice.is_none(), "the default track's commands go under [detector]");

@@ -1,6 +1,8 @@
 //! The last config that a station started on, kept in its second place. Nobody is aboard to mend a typo, and the boat
 //! must still load its model and revert.
 
+mod newer_keys;
+
 use std::{
     fs, io,
     path::{Path, PathBuf},
@@ -82,7 +84,7 @@ fn read_copy(file: &Path) -> Result<Config> {
     let second =
         Replica::at(&file.with_file_name("").join(second_named_in(&fs::read(file).unwrap_or_default())));
     let text = second.read(&name_of_copy(file))?.context("there is no copy")?;
-    let config = Config::from_text(String::from_utf8(text)?, file)?;
+    let config = Config::from_text(newer_keys::revealed(String::from_utf8(text)?), file)?;
     let ours = Store::charter(&RealDisk::new(&config.data));
     ensure!(!ours.is_ok_and(|ours| second.has_charter(ours.bytes()) == Some(false)), "it is another fleet's");
     Ok(config)
@@ -101,15 +103,16 @@ fn name_of_copy(file: &Path) -> String {
 
 /// Call once the station has started.
 pub fn keep(config: &Config, charter: Vec<u8>) -> io::Result<()> {
+    let text = newer_keys::hidden(&config.text);
     let usual = config.folder.join(config::SECOND);
     if config.second != usual {
         // Only the config names that place, so one that is lost can be looked for only here.
         let (folder, charter) = (usual.clone(), charter.clone());
-        Replica::at(&usual).keep(name_of_copy(&config.file), config.text.clone(), move |usual| {
+        Replica::at(&usual).keep(name_of_copy(&config.file), text.clone(), move |usual| {
             fs::create_dir_all(&folder).is_ok() && usual.has_charter(&charter) != Some(false)
         })?;
     }
-    Replica::at(&config.second).keep_once_founded(name_of_copy(&config.file), config.text.clone(), charter)
+    Replica::at(&config.second).keep_once_founded(name_of_copy(&config.file), text, charter)
 }
 
 #[cfg(test)]

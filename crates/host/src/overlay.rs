@@ -18,6 +18,9 @@ const TYPICAL: [&str; 2] = [
     "radio = { kind = 'channel', rate = '2Mbps', interface = 'wlan0' }\ndetector = { activate = ':', stop = ':' }",
     "radio = { kind = 'links', rate = '2Mbps', interface = 'wlan0' }\ndetector = { activate = ':', stop = ':' }",
 ];
+/// A boat's own file may have further radios too, of which an overlay changes only some keys.
+const FURTHER_RADIOS: &str = "radios.2 = { kind = 'channel', rate = '2Mbps' }\n\
+    radios.3 = { kind = 'channel', rate = '2Mbps' }\nradios.4 = { kind = 'channel', rate = '2Mbps' }";
 
 pub struct Overlay(Table);
 
@@ -32,7 +35,7 @@ impl Overlay {
                 "a release cannot change `{key}`; only the boat's own file can"
             );
         }
-        overlay.on(TYPICAL[0])?;
+        overlay.on(&format!("{}\n{FURTHER_RADIOS}", TYPICAL[0]))?;
         Ok(overlay)
     }
 
@@ -92,6 +95,20 @@ fn merge(under: &mut Table, over: &Table) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_release_can_add_a_radio_or_change_one_key_of_it() {
+        let added = "[radios.2]\nkind = 'channel'\nrate = '2Mbps'\ninterface = 'wlan1'";
+        let own = Config::from_text(TYPICAL[0].into(), Path::new("/driftnet.toml")).unwrap();
+        let overlay = Overlay::parse(added).unwrap();
+        assert!(overlay.doubt().is_none() && overlay.apply(own).unwrap().has_several_radios());
+
+        let own = Config::from_text(format!("{}\n{added}", TYPICAL[0]), Path::new("/driftnet.toml")).unwrap();
+        let overlay = Overlay::parse("radios.2.share = 0.5").unwrap();
+        assert!(overlay.doubt().is_some(), "a boat with one radio would refuse it");
+        let config = overlay.apply(own).unwrap();
+        assert_eq!(Vec::from_iter(config.radios().map(|(_, it)| it.nominal().share)), [1.0, 0.5]);
+    }
 
     #[test]
     fn tables_are_merged_and_other_values_replaced_however_the_file_was_saved() {

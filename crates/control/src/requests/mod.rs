@@ -3,6 +3,7 @@
 //! A request comes in by the control socket, which only the station's own user can reach, or at shore by the
 //! [API](crate::api). Either way the same server answers it, and verifies all that it is handed.
 
+mod traffic;
 mod who;
 pub mod wire;
 
@@ -16,7 +17,10 @@ use driftnet_release::{BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, 
 use driftnet_shore::{BoatLog, FleetView, Order, Patience, Role, Token};
 use serde::{Deserialize, Serialize};
 
-pub use self::who::Who;
+pub use self::{
+    traffic::{RadioTraffic, Traffic},
+    who::Who,
+};
 use crate::certificate::{Authority, Pin};
 
 pub(crate) const MISMATCH: &str = "the station's reply does not fit the request";
@@ -151,6 +155,9 @@ pub enum Reply {
         name: String,
         status: Status,
         traffic: Traffic,
+        /// Empty from version 0.3.0 and earlier.
+        #[serde(default)]
+        traffic_by_radio: Vec<RadioTraffic>,
         fleet: Option<FleetView>,
     },
     Records {
@@ -233,19 +240,6 @@ impl From<Unconfirmed> for Reply {
             Unconfirmed::Uncopied | Unconfirmed::Kept(_) => Self::Unfinished(unconfirmed.to_string()),
         }
     }
-}
-
-/// What has passed through the radio's socket since the daemon started.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Traffic {
-    pub sent: u64,
-    pub sent_bytes: u64,
-    /// This count includes the station's own broadcasts, if the kernel hands them back.
-    pub received: u64,
-    pub received_bytes: u64,
-    /// The datagrams that were damaged, or not from this fleet.
-    pub rejected: u64,
-    pub errors: u64,
 }
 
 /// What [`Reply::Records`] holds, verified.

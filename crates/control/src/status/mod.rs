@@ -12,6 +12,7 @@ pub mod news;
 pub mod no_model;
 mod offers;
 mod overview;
+pub mod radios;
 mod recall;
 pub mod shores;
 mod tracks;
@@ -34,14 +35,16 @@ pub use self::{
     recall::Recall,
     tracks::{TrackSummary, WithTracks},
 };
-use crate::requests::Traffic;
+use crate::requests::{RadioTraffic, Traffic};
 
 #[derive(Serialize)]
 pub struct StationStatus {
     pub name: String,
     #[serde(flatten)]
     pub status: Status,
+    /// Of all radios together.
     pub traffic: Traffic,
+    pub traffic_by_radio: Vec<RadioTraffic>,
     /// The station is a boat with no `activate`, so nothing tells its detector of the version that it is said to run.
     pub unconfirmed: bool,
     /// Only at shore.
@@ -91,6 +94,7 @@ impl fmt::Display for StationStatus {
             None => writeln!(f, "Boat {name} (number {}): {}.", status.id, words::unconfirmed(status.stop))?,
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
+        radios::lines(self).iter().try_for_each(|line| writeln!(f, "{line}"))?;
         if !status.labels.is_empty() {
             writeln!(f, "Labels: {}.", words::labels(&status.labels))?;
         }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{CrewsHold, Position};
+use driftnet_node::{CrewsHold, Position, RadioNumber};
 use driftnet_release::{Diagnosis, Signature, TrackName};
 use driftnet_store::{Done, Remembered};
 use rustix::{
@@ -51,9 +51,10 @@ pub struct Post {
     bell: Arc<OwnedFd>,
 }
 
-/// What ended a sleep. Neither, if it was the timeout.
+/// What ended a sleep. Nothing, if it was the timeout.
 pub struct Ready {
-    pub datagram: bool,
+    /// By the index of each radio's number.
+    pub datagrams: [bool; RadioNumber::MOST],
     pub inputs: bool,
 }
 
@@ -74,15 +75,20 @@ impl Post {
 
 impl Inbox {
     /// This is `ppoll`, whose timeout is not rounded to milliseconds: a frame lasts only six.
-    pub fn sleep(&self, socket: Option<BorrowedFd>, timeout: Duration) -> io::Result<Ready> {
-        let mut fds = [socket.unwrap_or(self.bell.as_fd()), self.bell.as_fd()]
-            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+    pub fn sleep(
+        &self,
+        sockets: [Option<BorrowedFd>; RadioNumber::MOST],
+        timeout: Duration,
+    ) -> io::Result<Ready> {
+        let watched = sockets.into_iter().flatten().chain([self.bell.as_fd()]);
+        let mut fds = Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
         match poll(&mut fds, Timespec::try_from(timeout).ok().as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        let [datagram, inputs] = fds.map(|fd| !fd.revents().is_empty());
-        Ok(Ready { datagram: datagram && socket.is_some(), inputs })
+        let mut are_ready = fds.iter().map(|fd| !fd.revents().is_empty());
+        let datagrams = sockets.map(|socket| socket.is_some() && are_ready.next() == Some(true));
+        Ok(Ready { datagrams, inputs: are_ready.next() == Some(true) })
     }
 
     /// Call this only when [`Ready::inputs`] says so. An input left behind was posted after the bell was

@@ -1,9 +1,9 @@
 //! The daemon: one thread runs the protocol, and everything slow happens on another.
 //!
 //! ```text
-//!   udp ⇄ ┌───────────────┐ → workers (the disk)      ┐
-//!         │ protocol loop │ → detector (its commands) ├→ inbox → the loop
-//!   log ← └───────────────┘ → server (the operator)   ┘
+//!   radios ⇄ ┌───────────────┐ → workers (the disk)      ┐
+//!            │ protocol loop │ → detector (its commands) ├→ inbox → the loop
+//!      log ← └───────────────┘ → server (the operator)   ┘
 //! ```
 //!
 //! The store is safe against a kill at any moment. A signal to end waits only for a revert, or its `stop`.
@@ -22,6 +22,7 @@ mod memory;
 mod operator;
 mod position;
 mod protocol_loop;
+mod radios;
 mod server;
 mod signers;
 mod spool;
@@ -70,14 +71,13 @@ use signal_hook::{
 };
 
 use self::{
-    addresses::Addresses,
     detector_record::DetectorRecord,
     inbox::{Inbox, Input, Post},
     operator::Operator,
     protocol_loop::{Clock, ProtocolLoop},
+    radios::Radios,
     signers::Signers,
     tracks::Tracks,
-    udp::Udp,
     upgrade::{Handover, Launcher, Upgrader},
     workers::Workers,
 };
@@ -158,11 +158,8 @@ fn start(
     let (name, settings, credentials) = settings(config, role, &contents.trust, &signers)?;
     let (replicas, charter) = (Replicas::of(config), contents.trust.bytes().clone());
     let id = settings.id;
-    let probes = Listener::new(ProbeKey::new(&settings.frame_key), id, charter.clone());
-    let udp = match role {
-        Role::Boat => Udp::open_when_possible(&config.radio),
-        Role::Shore => Udp::open(&config.radio)?,
-    };
+    let probes = || Listener::new(ProbeKey::new(&settings.frame_key), id, charter.clone());
+    let radios = Radios::open(config, role, id, probes)?;
     let backhaul = backhaul::start(config, id, &charter, post.clone())?;
     let (about, access) = (About::of(config, role == Role::Shore)?, Access::default());
     let dashboard = web::start(config, role == Role::Shore, &access);
@@ -194,17 +191,14 @@ fn start(
         unsaved: (role == Role::Boat).then(|| Unsaved::of(config)),
         upgrader,
         node,
-        id,
         clock,
-        udp,
+        radios,
         backhaul,
-        addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
         tracks: Tracks::start(config, role, is_planned, &name, &tracks, record, post)?,
         operator: Operator::new(name.clone(), access),
         signers,
         boat_logs,
-        probes,
         awaits_second,
         bookmark,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
@@ -245,11 +239,7 @@ fn settings(
         frame_key,
         key,
         licence,
-        radios: vec![driftnet_node::RadioSetup {
-            number: driftnet_node::RadioNumber::FIRST,
-            radio: config.radio.nominal(),
-            strategy: config.strategy()?,
-        }],
+        radios: config.setups()?,
         sample_every: config
             .tracks
             .iter()

@@ -3,12 +3,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_control::{About, Reply, Traffic, api::Access};
+use driftnet_control::{About, Reply, api::Access};
 use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
 use driftnet_release::{Record, TrackName, Verified};
 use driftnet_shore::{Patience, Station};
 
-use super::server::{ReplySender, VerifiedCall, VerifiedRequest};
+use super::{
+    radios::Radios,
+    server::{ReplySender, VerifiedCall, VerifiedRequest},
+};
 
 pub struct Operator {
     name: String,
@@ -90,7 +93,7 @@ impl Operator {
     }
 
     /// Call at each turn of the loop.
-    pub fn answer_questions(&mut self, node: &mut Station, traffic: Traffic, now: Time) {
+    pub fn answer_questions(&mut self, node: &mut Station, radios: &Radios, now: Time) {
         let due = self.questions.extract_if(.., |it| node.may_answer(now, it.asked_at, it.patience));
         for Question { track, asked_at, answer, .. } in Vec::from_iter(due) {
             // A rotation may have removed the track meanwhile.
@@ -98,7 +101,9 @@ impl Operator {
                 Err(unknown) => Reply::Refused(unknown.to_string()),
                 Ok(_) => {
                     let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
-                    Reply::Status { name: self.name.clone(), status, traffic, fleet }
+                    let traffic_by_radio = radios.traffic();
+                    let traffic = traffic_by_radio.iter().map(|it| it.traffic).sum();
+                    Reply::Status { name: self.name.clone(), status, traffic, traffic_by_radio, fleet }
                 }
             });
         }

@@ -3,42 +3,38 @@
 //! The loop never waits for anything but the next of those. A frame costs it one `ppoll` and two `recvfrom`s at most.
 
 use std::{
-    net::SocketAddr,
     sync::mpsc::Sender,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use driftnet_host::{own_tracks::kind_of, probe::Listener, replica::bookmark, unix_s, unsaved::Unsaved};
-use driftnet_node::{DetectorCall, Event, Frame, Output, Time, wire::MAX_DATAGRAM};
-use driftnet_release::{BoatId, TrackName};
+use driftnet_host::{own_tracks::kind_of, replica::bookmark, unix_s, unsaved::Unsaved};
+use driftnet_node::{DetectorCall, Event, Output, RadioNumber, Time, wire::MAX_DATAGRAM};
+use driftnet_release::TrackName;
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
-    addresses::Addresses,
     boat_logs::BoatLogs,
     inbox::{Inbox, Input},
     log, log_tail,
     operator::Operator,
+    radios::Radios,
     signers::Signers,
     tracks::Tracks,
-    udp::Udp,
     upgrade::{self, Handover, Upgrader},
     watchdog::SystemdWatchdog,
     workers::Workers,
 };
 
-/// One turn of the loop reads at most this many datagrams, so that neither slow reviews nor a flood can shut out the
-/// other.
+/// One turn of the loop reads at most this many datagrams from each radio, so that neither slow reviews nor a flood can
+/// shut out the rest.
 const DATAGRAMS_A_TURN: usize = 64;
 
 pub struct ProtocolLoop {
     pub node: shore::Station,
-    pub id: BoatId,
     pub clock: Clock,
-    pub udp: Udp,
+    pub radios: Radios,
     pub backhaul: Option<driftnet_backhaul::Backhaul>,
-    pub addresses: Addresses,
     pub workers: Workers,
     pub tracks: Tracks,
     pub upgrader: Upgrader,
@@ -49,7 +45,6 @@ pub struct ProtocolLoop {
     pub operator: Operator,
     pub boat_logs: BoatLogs,
     pub signers: Signers,
-    pub probes: Listener,
     /// What the second place held at the start has yet to come.
     pub awaits_second: bool,
     /// At shore, until it has [begun to note](driftnet_host::replica::last_second::Note::follow) which second place it uses.
@@ -74,11 +69,11 @@ impl ProtocolLoop {
                 begin.send(()).expect("its thread waits for this");
             }
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
-            let ready = inbox.sleep(self.udp.socket(), timeout)?;
+            let ready = inbox.sleep(self.radios.sockets(), timeout)?;
             self.node.set_wall_clock(self.clock.now(), unix_s());
-            if ready.datagram {
-                self.receive_waiting();
-            }
+            RadioNumber::all()
+                .filter(|it| ready.datagrams[it.index()])
+                .for_each(|it| self.receive_waiting(it));
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 self.handle_input(input);
                 self.carry_out();
@@ -88,7 +83,7 @@ impl ProtocolLoop {
                 self.node.handle_timeout(now);
                 self.carry_out();
             }
-            self.operator.answer_questions(&mut self.node, self.udp.traffic, self.clock.now());
+            self.operator.answer_questions(&mut self.node, &self.radios, self.clock.now());
         }
         self.bookmark.into_iter().for_each(|keeper| keeper.finish(&self.node));
         self.tracks.finish();
@@ -120,29 +115,13 @@ impl ProtocolLoop {
         }
     }
 
-    fn receive_waiting(&mut self) {
+    fn receive_waiting(&mut self, number: RadioNumber) {
         let mut buffer = [0; MAX_DATAGRAM];
         for _ in 0..DATAGRAMS_A_TURN {
-            let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
-            self.receive(datagram, from);
-        }
-    }
-
-    fn receive(&mut self, datagram: &[u8], from: SocketAddr) {
-        if let Some(probe) = self.probes.key.open(datagram) {
-            let answer = self.probes.handle(self.clock.now(), probe);
-            return answer.into_iter().for_each(|answer| self.udp.answer_probe(from, &answer));
-        }
-        match Frame::open(self.node.keyring(), datagram) {
-            Ok(frame) if frame.sender == self.id && self.udp.is_echo(datagram) => {}
-            Ok(frame) => {
-                self.addresses.learn(self.clock.now(), frame.sender, frame.generation, from, datagram);
-                self.node.handle_frame(self.clock.now(), driftnet_node::RadioNumber::FIRST, &frame);
+            let radio = &mut self.radios[number];
+            let Some((datagram, from)) = radio.udp.receive(&mut buffer) else { return };
+            if radio.take(self.clock.now(), &mut self.node, datagram, from) {
                 self.carry_out();
-            }
-            Err(error) => {
-                self.udp.traffic.rejected += 1;
-                tracing::debug!(%from, %error, "dropped a datagram");
             }
         }
     }
@@ -198,13 +177,7 @@ impl ProtocolLoop {
     fn perform(&mut self, output: Output<shore::Event>) {
         match output {
             Output::Send { radio, to, datagram } => {
-                let now = self.clock.now();
-                let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
-                let datagram = datagram.seal();
-                self.udp.send(address, &datagram);
-                if to.is_some() && address.is_none() {
-                    self.node.note_sent_to_everyone(now, radio, datagram.len(), self.udp.addresses());
-                }
+                self.radios[radio].send(self.clock.now(), &mut self.node, to, datagram)
             }
             Output::Job(job) => self.workers.run(job),
             Output::Detector(call) => self.start_command(call),

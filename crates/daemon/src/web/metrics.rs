@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use driftnet_control::{
-    Traffic,
+    RadioTraffic, Traffic,
     status::{
         Boat, Overview, StationStatus, by_version, diagnosis,
         news::{self, News},
     },
 };
-use driftnet_node::{ReleaseStatus, Status, Stop};
+use driftnet_node::{RadioStatus, ReleaseStatus, Status, Stop};
 use driftnet_release::{Diagnosis, DiskTrouble};
 use driftnet_shore::{Alert, FleetView};
 
@@ -20,13 +20,14 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 /// Takes each track's status, the default one's first.
 pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
     let mut metrics = Metrics::default();
-    for (StationStatus { status, traffic, fleet, .. }, overview) in tracks {
+    for (StationStatus { status, traffic, traffic_by_radio, fleet, .. }, overview) in tracks {
         let out = metrics.on_track(status.track);
         detector(out, status);
         releases(out, &status.releases);
         if status.track.is_default() {
             station(out, status);
             radio(out, traffic);
+            each_radio(out, &status.radios, traffic_by_radio);
             fleet.iter().for_each(|fleet| shores(out, fleet));
         }
         if let Some((fleet, overview)) = fleet.as_ref().zip(overview.as_ref()) {
@@ -112,6 +113,26 @@ fn radio(out: &mut Metrics, traffic: &Traffic) {
     out.counters("bytes", "Bytes on the radio", "way", [("sent", sent_bytes), ("received", received_bytes)]);
     out.counter("rejected", "Datagrams that were damaged, or not from this fleet", rejected);
     out.counter("radio_errors", "Times that the radio's socket failed", errors);
+}
+
+fn each_radio(out: &mut Metrics, radios: &[RadioStatus], traffic: &[RadioTraffic]) {
+    let neighbours = radios.iter().map(|it| (it.number, u64::from(it.neighbours)));
+    out.gauges("radio_neighbours", "Stations in direct range of the radio", "radio", neighbours);
+    let strays = radios.iter().map(|it| (it.number, it.strays));
+    out.counters(
+        "radio_strays",
+        "Frames that the radio heard, and that were made for another",
+        "radio",
+        strays,
+    );
+    let each = |value: fn(&Traffic) -> u64| traffic.iter().map(move |it| (it.radio, value(&it.traffic)));
+    out.counters("radio_sent_bytes", "Bytes sent on the radio", "radio", each(|it| it.sent_bytes));
+    out.counters(
+        "radio_received_bytes",
+        "Bytes received on the radio",
+        "radio",
+        each(|it| it.received_bytes),
+    );
 }
 
 /// Every reason is always there, so that an alerting rule can be tried before it is needed.

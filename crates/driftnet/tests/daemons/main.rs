@@ -64,6 +64,7 @@ mod releases_travel_by_hand;
 mod rollbacks_outlive_the_data_folder;
 mod rollouts_run_themselves;
 mod root_locks_no_daemon_out;
+mod several_radios_work_apart;
 mod several_shores_refuse_an_outdated_upload;
 mod several_shores_share_one_log;
 mod shore_hears_only_a_gateway;

@@ -1,4 +1,4 @@
-//! The radio, as one UDP socket. Nothing here blocks, and no error ends a daemon that runs: to the
+//! A radio, as one UDP socket. Nothing here blocks, and no error ends a daemon that runs: to the
 //! protocol, a frame that could not be sent is one more lost frame.
 
 mod everyone;
@@ -18,6 +18,7 @@ use driftnet_host::{
     config,
     radio_socket::{bind, group, join},
 };
+use driftnet_node::RadioNumber;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 
@@ -30,6 +31,7 @@ const MAX_ECHOES: usize = 256;
 
 pub struct Udp {
     pub traffic: Traffic,
+    number: RadioNumber,
     /// `None` until the radio could first be opened.
     socket: Option<UdpSocket>,
     radio: config::Radio,
@@ -43,26 +45,11 @@ pub struct Udp {
 }
 
 impl Udp {
-    pub fn open(radio: &config::Radio) -> Result<Self> {
-        Ok(Self::with(radio, Some(bind(radio, radio.bind)?)))
-    }
-
-    /// A boat with no radio must still load its model, revert, and hear its crew. Each frame to send tries again.
-    pub fn open_when_possible(radio: &config::Radio) -> Self {
-        Self::open(radio).unwrap_or_else(|error| {
-            tracing::error!(
-                event = "no_radio",
-                error = format!("{error:#}"),
-                "running without it until it appears"
-            );
-            Self::with(radio, None)
-        })
-    }
-
-    fn with(radio: &config::Radio, socket: Option<UdpSocket>) -> Self {
+    pub fn new(number: RadioNumber, radio: &config::Radio) -> Self {
         Self {
             traffic: Traffic::default(),
-            socket,
+            number,
+            socket: None,
             radio: radio.clone(),
             everyone: Everyone::new(radio.broadcast(), &radio.neighbours),
             routes: Routes::new(radio),
@@ -70,6 +57,12 @@ impl Udp {
             failed: None,
             quiet_since: Instant::now(),
         }
+    }
+
+    /// If this fails, each frame to send tries again.
+    pub fn open(&mut self) -> Result<()> {
+        self.socket = Some(bind(&self.radio, self.radio.bind)?);
+        Ok(())
     }
 
     /// How many addresses a frame for everyone can go to.
@@ -105,9 +98,8 @@ impl Udp {
 
     /// Sends the datagram to one address, or to everyone.
     pub fn send(&mut self, to: Option<SocketAddrV4>, datagram: &[u8]) {
-        if self.socket.is_none() {
-            self.socket = bind(&self.radio, self.radio.bind).ok();
-            self.socket.iter().for_each(|_| tracing::info!(event = "radio_opened"));
+        if self.socket.is_none() && self.open().is_ok() {
+            tracing::info!(event = "radio_opened", radio = u8::from(self.number));
         }
         let Some(socket) = &self.socket else {
             self.traffic.errors += 1;
@@ -151,17 +143,17 @@ impl Udp {
             return;
         }
         self.failed = Some(Instant::now());
+        let radio = u8::from(self.number);
         if error.kind() == io::ErrorKind::WouldBlock || error.raw_os_error() == Some(libc::ENOBUFS) {
             return tracing::warn!(
+                radio,
                 "frames are being lost because the send buffer is full; is the radio slower than `rate`?"
             );
         }
-        tracing::warn!(%error, "frames are being lost before the radio; is its interface up?");
+        tracing::warn!(radio, %error, "frames are being lost before the radio; is its interface up?");
         // A radio that was unplugged returns as a new interface with the old name, which needs a new socket.
         // While the interface is still the same, the old socket holds the port and this fails.
-        if let Ok(socket) = bind(&self.radio, self.radio.bind) {
-            self.socket = Some(socket);
-        }
+        let _ = self.open();
     }
 }
 
@@ -179,7 +171,10 @@ mod tests {
         let open = |to: &str| {
             let radio =
                 format!("kind = 'channel'\nrate = '2Mbps'\nbind = '127.0.0.1:0'\nbroadcast = '{to}:7474'");
-            Udp::open(&toml::from_str(&radio).unwrap()).err().map(|error| error.to_string())
+            Udp::new(RadioNumber::FIRST, &toml::from_str(&radio).unwrap())
+                .open()
+                .err()
+                .map(|error| error.to_string())
         };
         assert!(open("127.255.255.255").unwrap().contains("`interface`"));
         assert_eq!(open("127.0.0.2"), None);
@@ -188,7 +183,7 @@ mod tests {
     #[test]
     fn only_the_first_copy_of_what_was_just_sent_is_an_echo() {
         let radio = toml::from_str("kind = 'channel'\nrate = '2Mbps'\nbind = '127.0.0.1:0'").unwrap();
-        let mut udp = Udp::open(&radio).unwrap();
+        let mut udp = Udp::new(RadioNumber::FIRST, &radio);
         udp.send(None, &[1; 40]);
         assert!(!udp.is_echo(&[2; 40]) && udp.is_echo(&[1; 40]) && !udp.is_echo(&[1; 40]));
     }

@@ -4,24 +4,25 @@ use std::path::Path;
 
 use driftnet_host::{config::Config, overlay::Overlay, timed};
 use driftnet_launcher::{Kind, Slot, protocol::Trial};
-use driftnet_node::Radio;
 
 use crate::station::timers;
 
 /// A config may change the cap or the rate. The daemon on trial then paces itself by the new radio, while the boats that
-/// relay for it may still have the old one. So the slower of the two sets the limits. The slot's `folder` is
+/// relay for it may still have the old one. So the slowest of them all sets the limits. The slot's `folder` is
 /// within the data folder.
 pub fn trial_of(slot: Slot, folder: &Path, running: &Config) -> Trial {
-    let radios = [Some(running.radio.nominal()), radio_of(&slot, folder, running)];
+    let tried = config_of(&slot, folder, running);
+    let radios = running.radios().chain(tried.iter().flat_map(Config::radios));
     let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT].map(|usual| {
-        radios.iter().flatten().map(|radio| radio.stretched(usual)).fold(usual, Ord::max).as_secs() as u32
+        radios.clone().map(|(_, radio)| radio.nominal().stretched(usual)).fold(usual, Ord::max).as_secs()
+            as u32
     });
     Trial { slot, contact_s, limit_s }
 }
 
 /// `None` for a program, and for a config that cannot be used. The trial will say what is wrong with that.
-fn radio_of(slot: &Slot, folder: &Path, running: &Config) -> Option<Radio> {
+fn config_of(slot: &Slot, folder: &Path, running: &Config) -> Option<Config> {
     let (folder, own) = (running.data.join(folder), running.clone());
     let read = || timed::briefly(move || Overlay::apply_in(&folder, own)).ok();
-    Some((slot.kind == Kind::Config).then(read)??.radio.nominal())
+    (slot.kind == Kind::Config).then(read)?
 }
