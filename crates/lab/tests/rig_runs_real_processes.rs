@@ -201,6 +201,25 @@ fn a_fleet_rides_out_faults_and_a_rollback_with_shore_cut_off() {
     }
 }
 
+/// The first radio dies everywhere in mid-delivery, and the farthest boat's rollback must still reach shore.
+#[test]
+fn a_second_radio_has_its_own_air_and_outlives_the_first() {
+    let events = r#"
+        radios.2 = { kind = "channel" }
+        event = [
+            { at = "0s", do = "publish", version = 2, delta = "900kB" },
+            { when = { version = 2, boats = "near", hold = 0.3 }, do = "radio-off", boats = "all", radio = 1 },
+            { when = { version = 2, boats = "far", hold = 1.0 }, do = "rollback", version = 2, via = "far" },
+        ]
+        expect = { running = 1, rolled_back = [2] }
+    "#;
+    let report = Rig::start("channel", "2MB", events).report();
+    assert!(only_lag(&report) && report.violations.is_empty(), "{report:#?}");
+    assert_eq!(report.release(2).unwrap().delivered, 3);
+    let [first, second] = [0, 1].map(|place| report.radios[place].air.copies_sent_per_boat);
+    assert!(0.0 < first && first < second, "{report:#?}");
+}
+
 #[test]
 fn other_traffic_shares_the_daemons_radio() {
     let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '300kB' }]";

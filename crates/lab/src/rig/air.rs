@@ -11,7 +11,7 @@ use super::{
     usage::{RigFigures, Usage},
 };
 use crate::{
-    radio::Medium,
+    radio::Media,
     scenario::{Scenario, Station},
 };
 
@@ -44,10 +44,10 @@ impl Air {
         }
     }
 
-    pub fn with_medium<T>(&self, act: impl FnOnce(&mut Medium) -> T) -> T {
+    pub fn with_media<T>(&self, act: impl FnOnce(&mut Media) -> T) -> T {
         match self {
-            Self::OneMachine(radio) => act(radio.model().medium()),
-            Self::Hosts(hub) => act(hub.radio.model().medium()),
+            Self::OneMachine(radio) => act(&mut radio.model().media()),
+            Self::Hosts(hub) => act(&mut hub.radio.model().media()),
         }
     }
 

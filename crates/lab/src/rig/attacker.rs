@@ -1,8 +1,8 @@
-//! A captured boat in the rig: a thread that takes over its daemon's address.
+//! A captured boat in the rig: a thread that takes over its daemon's address on the first radio.
 
 use std::{io, net::UdpSocket, sync::Arc, thread::JoinHandle};
 
-use driftnet_node::{Frame, Position, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Frame, Position, RadioNumber, Time, wire::MAX_DATAGRAM};
 
 use super::{
     clock::Clock,
@@ -25,7 +25,7 @@ impl Captured {
         fix: impl Fn() -> Option<Position> + Send + 'static,
         clock: Clock,
     ) -> io::Result<Self> {
-        let socket = UdpSocket::bind(antennas.daemon_address(station))?;
+        let socket = UdpSocket::bind(antennas.daemon_address(RadioNumber::FIRST, station))?;
         let stop = StopOnDrop::default();
         let goes_on = stop.watch();
         let thread = spawn("attacker", move || {
@@ -35,8 +35,8 @@ impl Captured {
                 attacker.handle_position(Time(clock.now()), fix());
                 for (to, datagram) in attacker.poll(Time(clock.now())) {
                     let to = to.map_or(station, |to| to.0.into());
-                    if to < antennas.count() {
-                        let _ = socket.send_to(&datagram, antennas.broadcast_address(to));
+                    if to < antennas.stations() {
+                        let _ = socket.send_to(&datagram, antennas.broadcast_address(RadioNumber::FIRST, to));
                     }
                 }
                 let _ =

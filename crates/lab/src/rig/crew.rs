@@ -48,7 +48,7 @@ impl<'a> Crew<'a> {
         factory: &Model,
     ) -> Result<(Self, Arc<Antennas>)> {
         let chart = &scenario.chart;
-        let antennas = Antennas::raise(chart.stations().len()).context("cannot open the radio's sockets")?;
+        let antennas = Antennas::raise(scenario).context("cannot open the radio's sockets")?;
         let gpsd = Gpsd::start(scenario, &operator.stations).context("cannot open the sockets for gpsd")?;
         operator.configure(scenario, &antennas, &gpsd, &StandIn::command_line(scenario)?)?;
         let daemon =

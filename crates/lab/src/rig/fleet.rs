@@ -95,7 +95,7 @@ impl<'a> Processes<'a> {
 
     /// Moves the stations' receivers to where the radio has the stations.
     pub fn place_receivers(&self) {
-        self.air.with_medium(|medium| self.crew.gpsd.place(medium.points()));
+        self.air.with_media(|media| self.crew.gpsd.place(media.first().points()));
     }
 
     pub fn radio_is_broken(&self) -> bool {
@@ -178,7 +178,7 @@ impl Fleet for Processes<'_> {
     }
 
     fn with_media<T>(&mut self, act: impl FnOnce(&mut Media) -> T) -> T {
-        self.air.with_medium(|medium| act(&mut Media::new([medium])))
+        self.air.with_media(act)
     }
 
     fn prepare(&mut self, via: Station, version: Version, base: Version, model: &Model) -> Result<()> {

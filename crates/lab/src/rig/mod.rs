@@ -120,7 +120,6 @@ pub fn watch(
     hosts: &[String],
     mut watcher: impl FnMut(&View) -> Result<()>,
 ) -> Result<Outcome> {
-    anyhow::ensure!(scenario.radios.is_empty(), "only `sim` can play further radios");
     let port = (!hosts.is_empty()).then(|| Port::open(scenario, hosts, hosts::HUB)).transpose()?;
     let stations = port.as_ref().map_or_else(|| scenario.chart.stations().collect(), Port::stations);
     room::raise_file_limit(scenario)?;

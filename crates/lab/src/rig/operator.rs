@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet::{BundleReader, Group};
-use driftnet_node::BundlePart;
+use driftnet_node::{BundlePart, Radio, RadioNumber};
 use driftnet_release::{Direct, FrameKey, Secret, TrackName, Trust, role};
 use driftnet_shore::{FleetView, HoldBack, Plan};
 use driftnet_store::{Contents, RealDisk, Store};
@@ -22,6 +22,7 @@ use crate::{
     model::{MODEL_FILE, Model},
     scenario::{Chart, RadioKind, SHORE, Scenario, Station, Version},
     sickness::{self, Sickness},
+    units::BitRate,
 };
 
 pub const FLEET: &str = "fleet";
@@ -152,27 +153,22 @@ impl<'a> Operator<'a> {
         gpsd: &Gpsd,
         activate: &[String],
     ) -> Result<()> {
-        let kind = match scenario.radio.kind {
-            RadioKind::Channel => "channel",
-            RadioKind::Links => "links",
-        };
+        let radios = scenario.radios_as_told();
         for &station in &self.stations {
-            let (rate, activate) = (scenario.radio.nominal_rate().to_string(), activate.to_vec());
-            let share = scenario.radio.as_told().share;
-            let bind = antennas.daemon_address(station).to_string();
-            let broadcast = antennas.broadcast_address(station).to_string();
+            let activate = activate.to_vec();
             let mut config = toml::toml! {
-                [radio]
-                kind = kind
-                rate = rate
-                share = share
-                bind = bind
-                broadcast = broadcast
                 [log]
                 format = "json"
                 [notify]
                 required = false
             };
+            let mut tables = radios[station]
+                .iter()
+                .map(|&(number, radio)| (number.to_string(), radio_table(antennas, station, number, radio)));
+            config.insert("radio".into(), tables.next().expect("every station has the first radio").1);
+            if tables.len() > 0 {
+                config.insert("radios".into(), toml::Table::from_iter(tables).into());
+            }
             config.insert("transfer".into(), toml::Value::try_from(&scenario.transfer)?);
             if let Some(gpsd) = gpsd.address(station).map(|address| address.to_string()) {
                 config.insert("position".into(), toml::toml! { gpsd = gpsd }.into());
@@ -364,6 +360,23 @@ impl<'a> Operator<'a> {
         command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
         self.spawn(&mut command)
     }
+}
+
+fn radio_table(antennas: &Antennas, station: Station, number: RadioNumber, radio: Radio) -> toml::Value {
+    let kind = match radio.kind {
+        RadioKind::Channel => "channel",
+        RadioKind::Links => "links",
+    };
+    let (rate, share) = (BitRate(radio.bits_per_second).to_string(), radio.share);
+    let bind = antennas.daemon_address(number, station).to_string();
+    let broadcast = antennas.broadcast_address(number, station).to_string();
+    toml::Value::Table(toml::toml! {
+        kind = kind
+        rate = rate
+        share = share
+        bind = bind
+        broadcast = broadcast
+    })
 }
 
 /// The default track needs no option.

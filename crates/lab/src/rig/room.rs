@@ -18,7 +18,7 @@ const STATION_OVERHEAD: u64 = 2_000_000;
 const VOLUME_OVERHEAD: u64 = 64_000_000;
 /// Besides the factory version, a boat has built at most those that it keeps and the next one.
 const MOST_BUILT: u64 = Retention::BOAT.versions as u64 + 1;
-/// Each station needs an antenna, a log, and a port for gpsd with its connection.
+/// Each station needs a first antenna, a log, and a port for gpsd with its connection.
 const STATION_FILES: u64 = 4;
 /// Open files for the radio's threads and the operator's commands.
 const SPARE_FILES: u64 = 256;
@@ -78,7 +78,8 @@ pub fn volume_size(scenario: &Scenario) -> u64 {
 }
 
 pub fn raise_file_limit(scenario: &Scenario) -> Result<()> {
-    let needed = STATION_FILES * scenario.chart.stations().len() as u64 + SPARE_FILES;
+    let needed =
+        (STATION_FILES + scenario.radios.len() as u64) * scenario.chart.stations().len() as u64 + SPARE_FILES;
     let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     ensure!(needed <= hard, "this fleet needs {needed} open files and `ulimit -Hn` is {hard}; raise it");
     Ok(setrlimit(Resource::RLIMIT_NOFILE, soft.max(needed), hard)?)

@@ -1,4 +1,4 @@
-//! The one radio model, on the hub. It sees every frame's stamp and none of its bytes.
+//! The one model of each radio, on the hub. It sees every frame's stamp and none of its bytes.
 //!
 //! The model runs a fixed time behind the clock and waits for no host, so one that has died holds up nobody. A stamp
 //! that comes later than that goes on the air late, and is counted.
@@ -18,10 +18,10 @@ use super::{
     packet::{Fate, Packet, Serial, Stamp},
 };
 use crate::{
-    radio::{Arrival, Radio},
+    radio::Arrival,
     rig::{
         clock::Clock,
-        radio::Lateness,
+        radio::{Lateness, Models},
         threads::{join, lock, spawn_real_time},
         timers::{BATCH_INTERVAL, MODEL_DELAY},
     },
@@ -33,7 +33,7 @@ use crate::{
 const PER_PACKET: usize = 64;
 
 pub struct HubRadio {
-    model: Arc<Mutex<Radio<Serial>>>,
+    model: Arc<Mutex<Models<Serial>>>,
     thread: JoinHandle<Tally>,
 }
 
@@ -53,13 +53,13 @@ impl HubRadio {
         clock: Clock,
         stamps: Receiver<Vec<Stamp>>,
     ) -> io::Result<Self> {
-        let model = Arc::new(Mutex::new(Radio::new(scenario)));
+        let model = Arc::new(Mutex::new(Models::new(scenario)));
         let shared = model.clone();
         Ok(Self { model, thread: spawn_real_time("radio", move || run(&shared, &port, clock, &stamps))? })
     }
 
     /// The air stands still while this is held.
-    pub fn model(&self) -> MutexGuard<'_, Radio<Serial>> {
+    pub fn model(&self) -> MutexGuard<'_, Models<Serial>> {
         lock(&self.model)
     }
 
@@ -68,7 +68,7 @@ impl HubRadio {
     }
 }
 
-fn run(model: &Mutex<Radio<Serial>>, port: &Port, clock: Clock, stamps: &Receiver<Vec<Stamp>>) -> Tally {
+fn run(model: &Mutex<Models<Serial>>, port: &Port, clock: Clock, stamps: &Receiver<Vec<Stamp>>) -> Tally {
     let (mut tally, mut waiting, mut now) = (Tally::default(), Vec::new(), 0);
     loop {
         thread::sleep(clock.until(now + MODEL_DELAY + BATCH_INTERVAL.as_micros() as Micros));
@@ -82,7 +82,7 @@ fn run(model: &Mutex<Radio<Serial>>, port: &Port, clock: Clock, stamps: &Receive
         }
         waiting.sort_by_key(|stamp| stamp.at);
         let mut fates = BTreeMap::<Host, Vec<Fate>>::new();
-        let mut decide = |Arrival { at, from, frame, intact, corrupted }: Arrival<'_, Serial>| {
+        let mut decide = |_, Arrival { at, from, frame, intact, corrupted }: Arrival<'_, Serial>| {
             tally.carried += (intact.len() + corrupted.len()) as u64;
             let fate = Fate { serial: frame, due: at, intact: intact.into(), corrupted: corrupted.into() };
             fates.entry(port.host_of(from)).or_default().push(fate);
@@ -91,9 +91,10 @@ fn run(model: &Mutex<Radio<Serial>>, port: &Port, clock: Clock, stamps: &Receive
         for stamp in waiting.drain(..waiting.partition_point(|stamp| stamp.at <= horizon)) {
             tally.lateness.record(now.saturating_sub(stamp.at));
             model.run(stamp.at.max(now), &mut decide);
-            model.send(stamp.from, stamp.to, stamp.length, stamp.serial);
+            model.send(stamp.radio, stamp.from, stamp.to, stamp.length, stamp.serial);
         }
         model.run(horizon, decide);
+        model.media().follow_the_first();
         drop(model);
         now = horizon;
         for (host, fates) in fates {

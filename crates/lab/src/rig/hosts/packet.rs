@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     radio::Flips,
     rig::{radio::Lateness, usage::Usage},
-    scenario::{Station, Version},
+    scenario::{RadioNumber, Station, Version},
     units::Micros,
 };
 
@@ -19,7 +19,7 @@ pub enum Packet {
     /// The hub tells that host who receives them.
     Fates(Vec<Fate>),
     /// The host sends each frame once to every host that has any of its receivers.
-    Frame { due: Micros, from: Station, to: Vec<Station>, datagram: Bytes },
+    Frame { due: Micros, radio: RadioNumber, from: Station, to: Vec<Station>, datagram: Bytes },
     /// A host reports to the hub several times a second.
     Results(Results),
     /// The hub answers each report.
@@ -34,6 +34,7 @@ pub type Serial = u64;
 pub struct Stamp {
     pub serial: Serial,
     pub at: Micros,
+    pub radio: RadioNumber,
     pub from: Station,
     pub to: Option<Station>,
     pub length: usize,

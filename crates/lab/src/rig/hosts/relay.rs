@@ -101,8 +101,15 @@ impl Shared {
                 kept.pop_first();
             }
             for (sent, serial) in sweep.sent.iter().zip(&mut serials) {
-                let Sent { at, from, to, ref datagram, .. } = *sent;
-                stamps.push(Stamp { serial, at: self.offset.to_hub(at), from, to, length: datagram.len() });
+                let Sent { at, radio, from, to, ref datagram, .. } = *sent;
+                stamps.push(Stamp {
+                    serial,
+                    at: self.offset.to_hub(at),
+                    radio,
+                    from,
+                    to,
+                    length: datagram.len(),
+                });
                 kept.insert(serial, sent.clone());
             }
             drop(kept);
@@ -125,11 +132,16 @@ impl Shared {
                 Some(Received { packet: Packet::Fates(fates), .. }) => {
                     fates.iter().for_each(|fate| self.forward(fate))
                 }
-                Some(Received { packet: Packet::Frame { due, from, to, datagram }, .. }) => {
+                Some(Received { packet: Packet::Frame { due, radio, from, to, datagram }, .. }) => {
                     arrived += to.len() as u64;
                     let due = self.offset.to_here(due);
-                    let deliveries =
-                        to.into_iter().map(|to| Delivery { due, from, to, datagram: datagram.clone() });
+                    let deliveries = to.into_iter().map(|to| Delivery {
+                        due,
+                        radio,
+                        from,
+                        to,
+                        datagram: datagram.clone(),
+                    });
                     // If the courier has failed, `stop` says why.
                     let _ = courier.send(deliveries.collect());
                 }
@@ -141,11 +153,12 @@ impl Shared {
     }
 
     fn forward(&self, &Fate { serial, due, ref intact, ref corrupted }: &Fate) {
-        let Some(Sent { from, datagram, .. }) = lock(&self.kept).get(&serial).cloned() else {
+        let Some(Sent { radio, from, datagram, .. }) = lock(&self.kept).get(&serial).cloned() else {
             return;
         };
         let send = |to: &[_], datagram| {
-            self.port.send(self.port.host_of(to[0]), &Packet::Frame { due, from, to: to.into(), datagram });
+            self.port
+                .send(self.port.host_of(to[0]), &Packet::Frame { due, radio, from, to: to.into(), datagram });
         };
         // Receivers come in rising order, so those of one host are together.
         for to in intact.chunk_by(|&a, &b| self.port.host_of(a) == self.port.host_of(b)) {

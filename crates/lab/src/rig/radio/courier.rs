@@ -11,12 +11,13 @@ use bytes::Bytes;
 use super::{antennas::Antennas, lag::Lateness};
 use crate::{
     rig::clock::Clock,
-    scenario::Station,
+    scenario::{RadioNumber, Station},
     units::{Micros, SECOND},
 };
 
 pub struct Delivery {
     pub due: Micros,
+    pub radio: RadioNumber,
     pub from: Station,
     pub to: Station,
     pub datagram: Bytes,
@@ -28,8 +29,8 @@ pub fn run(antennas: &Antennas, clock: Clock, inbox: &Receiver<Vec<Delivery>>) -
     let mut lateness = Lateness::default();
     loop {
         while let Some(first) = waiting.first_entry().filter(|first| *first.key() <= clock.now()) {
-            for Delivery { due, from, to, datagram } in first.remove() {
-                antennas.deliver(from, to, &datagram)?;
+            for Delivery { due, radio, from, to, datagram } in first.remove() {
+                antennas.deliver(radio, from, to, &datagram)?;
                 lateness.record(clock.now() - due);
             }
         }

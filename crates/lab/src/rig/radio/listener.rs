@@ -8,7 +8,7 @@ use nix::{
 };
 
 use super::antennas::{Antennas, Sent};
-use crate::{rig::clock::Clock, scenario::Station, units::Micros};
+use crate::{rig::clock::Clock, units::Micros};
 
 pub struct Sweep {
     /// Everything that reached these antennas before this moment is in this sweep or an earlier one.
@@ -29,12 +29,12 @@ pub struct Listener {
 impl Listener {
     pub fn new(
         antennas: Arc<Antennas>,
-        share: impl Iterator<Item = Station>,
+        share: impl Iterator<Item = usize>,
         clock: Clock,
     ) -> io::Result<Self> {
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        for station in share {
-            epoll.add(antennas.socket(station), EpollEvent::new(EpollFlags::EPOLLIN, station as u64))?;
+        for place in share {
+            epoll.add(antennas.socket(place), EpollEvent::new(EpollFlags::EPOLLIN, place as u64))?;
         }
         let (ready, overflowed) = (vec![EpollEvent::empty(); antennas.count()], vec![0; antennas.count()]);
         Ok(Self { antennas, clock, epoll, ready, overflowed })
@@ -47,7 +47,7 @@ impl Listener {
             Err(Errno::EINTR) => return self.sweep(),
             ready => ready?,
         };
-        for antenna in self.ready[..ready].iter().map(|event| event.data() as Station) {
+        for antenna in self.ready[..ready].iter().map(|event| event.data() as usize) {
             while let Some(sent) = self.antennas.receive(antenna, wall)? {
                 sweep.overflowed += u64::from(sent.overflowed.wrapping_sub(self.overflowed[antenna]));
                 self.overflowed[antenna] = sent.overflowed;

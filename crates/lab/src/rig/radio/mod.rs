@@ -11,6 +11,7 @@ mod antennas;
 pub mod courier;
 mod lag;
 mod listener;
+mod models;
 
 use std::{
     io, mem,
@@ -29,6 +30,7 @@ pub use self::{
     antennas::{Antennas, Sent},
     lag::{Lag, Lateness},
     listener::Listener,
+    models::Models,
 };
 use self::{courier::Delivery, listener::Sweep};
 use super::{
@@ -37,18 +39,18 @@ use super::{
     timers::SWEEP_INTERVAL,
 };
 use crate::{
-    radio::{Arrival, Radio},
-    scenario::{RadioSettings, Scenario},
+    radio::Arrival,
+    scenario::{RadioNumber, RadioSettings, Scenario},
 };
 
-/// A busy station sends and gets about 160 frames a second. This many took a sixth of a core for each
+/// A busy antenna sends and gets about 160 frames a second. This many took a sixth of a core for each
 /// courier, and half that for each listener.
-const STATIONS_PER_THREAD: usize = 128;
+const ANTENNAS_PER_THREAD: usize = 128;
 /// A channel holds about a second of sweeps. A thread that is further behind holds up the one before it.
 pub const BACKLOG: usize = 1024;
 
 pub struct LiveRadio {
-    model: Arc<Mutex<Radio<Bytes>>>,
+    model: Arc<Mutex<Models<Bytes>>>,
     settings: RadioSettings,
     stop: StopOnDrop,
     listeners: Vec<JoinHandle<io::Result<()>>>,
@@ -65,8 +67,8 @@ impl LiveRadio {
         tap: impl FnMut(&Sent) + Clone + Send + 'static,
     ) -> Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let threads = antennas.count().div_ceil(STATIONS_PER_THREAD).min(cores);
-        let (stop, model) = (StopOnDrop::default(), Arc::new(Mutex::new(Radio::new(scenario))));
+        let threads = antennas.count().div_ceil(ANTENNAS_PER_THREAD).min(cores);
+        let (stop, model) = (StopOnDrop::default(), Arc::new(Mutex::new(Models::new(scenario))));
         let (sweeps_in, sweeps) = sync_channel(BACKLOG * threads);
         let (mut listeners, mut couriers, mut outboxes) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..threads {
@@ -92,7 +94,7 @@ impl LiveRadio {
     }
 
     /// The air stands still while this is held.
-    pub fn model(&self) -> MutexGuard<'_, Radio<Bytes>> {
+    pub fn model(&self) -> MutexGuard<'_, Models<Bytes>> {
         lock(&self.model)
     }
 
@@ -115,7 +117,7 @@ impl LiveRadio {
 
 /// Runs the model on the listeners' sweeps. Returns how many datagrams the antennas had no room for.
 fn replay(
-    model: &Mutex<Radio<Bytes>>,
+    model: &Mutex<Models<Bytes>>,
     sweeps: &Receiver<(usize, Sweep)>,
     couriers: &[SyncSender<Vec<Delivery>>],
 ) -> u64 {
@@ -134,10 +136,11 @@ fn replay(
         let mut model = lock(model);
         for sent in waiting.drain(..waiting.partition_point(|sent| sent.at <= horizon)) {
             // The kernel stamps a datagram just before it can be read, so a sweep can miss one narrowly.
-            model.run(sent.at.max(now), |arrival| address(&arrival, &mut batches));
-            model.send(sent.from, sent.to, sent.datagram.len(), sent.datagram);
+            model.run(sent.at.max(now), |radio, arrival| address(radio, &arrival, &mut batches));
+            model.send(sent.radio, sent.from, sent.to, sent.datagram.len(), sent.datagram);
         }
-        model.run(horizon, |arrival| address(&arrival, &mut batches));
+        model.run(horizon, |radio, arrival| address(radio, &arrival, &mut batches));
+        model.media().follow_the_first();
         drop(model);
         now = horizon;
         let mut loaded = couriers.iter().zip(&mut batches).filter(|(_, batch)| !batch.is_empty());
@@ -149,10 +152,16 @@ fn replay(
 }
 
 /// A station always has the same courier, so it gets its frames in the order they are due.
-fn address(arrival: &Arrival<'_, Bytes>, batches: &mut [Vec<Delivery>]) {
+fn address(radio: RadioNumber, arrival: &Arrival<'_, Bytes>, batches: &mut [Vec<Delivery>]) {
     let intact = arrival.intact.iter().map(|&to| (to, arrival.frame.clone()));
     let corrupted = arrival.corrupted.iter().map(|&(to, flips)| (to, flips.apply(&arrival.frame).into()));
     for (to, datagram) in intact.chain(corrupted) {
-        batches[to % batches.len()].push(Delivery { due: arrival.at, from: arrival.from, to, datagram });
+        batches[to % batches.len()].push(Delivery {
+            due: arrival.at,
+            radio,
+            from: arrival.from,
+            to,
+            datagram,
+        });
     }
 }
