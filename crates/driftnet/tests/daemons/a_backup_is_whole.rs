@@ -11,7 +11,7 @@ use rustix::process::{Signal, geteuid};
 
 use crate::{
     faulty_disk::{Calls, Effect, FaultyDisk},
-    harbour::Harbour,
+    harbour::{Harbour, known_bug},
 };
 
 const SHORE: &str = "--config shore/driftnet.toml";
@@ -412,12 +412,13 @@ fn nor_does_one_that_has_lost_a_release_which_it_could_not_sync() {
 
 /// C9. Nothing on any disk tells this from a new fleet, whose shore must be able to publish alone.
 #[test]
-#[should_panic(expected = "the number was used twice")]
 fn even_with_the_folder_of_the_release_key() {
-    publish_again_at_another_shore(|harbour| {
-        harbour.copy("old", "shore");
-        fs::remove_dir_all(harbour.path("fleet")).unwrap();
-        harbour.copy("old-fleet", "fleet");
+    known_bug("the number was used twice", || {
+        publish_again_at_another_shore(|harbour| {
+            harbour.copy("old", "shore");
+            fs::remove_dir_all(harbour.path("fleet")).unwrap();
+            harbour.copy("old-fleet", "fleet");
+        });
     });
 }
 

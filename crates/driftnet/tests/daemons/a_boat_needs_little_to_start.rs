@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use crate::{
     faulty_disk::{Calls, Effect, FaultyDisk},
-    harbour::Harbour,
+    harbour::{Harbour, known_bug},
 };
 
 const DETECTOR: &str =
@@ -42,13 +42,14 @@ fn take_the_port(harbour: &Harbour) -> Option<UdpSocket> {
 
 /// A known issue: journal/bugs/17.150-the-radios-port-and-floods.md.
 #[test]
-#[should_panic(expected = "gave up waiting until it hears the rollback")]
 fn another_program_cannot_keep_a_boat_off_the_air() {
-    let mut harbour = after_a_power_cut();
-    let _taken = take_the_port(&harbour);
-    harbour.start("auk");
-    harbour.at_shore("rollback 2");
-    harbour.wait_until("it hears the rollback", || harbour.count("auk", "heard_rollback", 2) > 0);
+    known_bug("gave up waiting until it hears the rollback", || {
+        let mut harbour = after_a_power_cut();
+        let _taken = take_the_port(&harbour);
+        harbour.start("auk");
+        harbour.at_shore("rollback 2");
+        harbour.wait_until("it hears the rollback", || harbour.count("auk", "heard_rollback", 2) > 0);
+    });
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl Harbour {
     pub fn assert_a_fall_brings_no_step_back(&self, fall: impl FnOnce()) {
         let take_samples = |more| {
             let count = self.read("auk/samples").len() + more;
-            self.wait_until("it takes samples", || {
+            self.watch_until("it takes samples", || {
                 assert!(!self.read("auk/log").contains("stepped_back"), "it stepped back");
                 self.read("auk/samples").len() >= count
             })

@@ -84,7 +84,7 @@ fn the_radio_goes_down_beside_a_modem(shores_routes: &[&str]) {
         serde_json::from_slice::<Value>(&shown.unwrap().stdout).unwrap()[0]["stats64"]["tx"]["packets"]
             .clone()
     };
-    harbour.wait_until("frames are lost", || {
+    harbour.watch_until("frames are lost", || {
         assert_eq!(sent_by_modem(), 0);
         harbour.status("shore")["traffic"]["errors"].as_u64() >= Some(3)
     });

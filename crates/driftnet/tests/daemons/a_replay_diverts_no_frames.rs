@@ -88,7 +88,7 @@ fn nor_do_they_make_its_provider_break_the_cap() {
     let keyring = Keyring::new(&FrameKey(secret(&harbour, "frame")));
     let recorded = Sealer::new(keyring, BoatId(1), 0).messages(&[]).seal();
     let mut samples = Vec::new();
-    harbour.wait_until("the boat has the release", || {
+    harbour.watch_until("the boat has the release", || {
         others[..3].iter().for_each(|other| _ = other.send_to(&recorded, shore).unwrap());
         let asked_at = Instant::now();
         let sent = harbour.status("shore")["traffic"]["sent_bytes"].as_u64().unwrap();

@@ -218,13 +218,30 @@ fn fail_any_call_and_restart(order: &Order, shard: usize) {
     }
 }
 
-#[test]
-fn any_call_may_fail_and_a_restart_changes_nothing() {
+fn fail_any_call_of_each_order(shard: usize) {
     thread::scope(|scope| {
-        for order in &ORDERS {
-            (0..SHARDS).for_each(|shard| _ = scope.spawn(move || fail_any_call_and_restart(order, shard)));
-        }
+        ORDERS.iter().for_each(|order| _ = scope.spawn(move || fail_any_call_and_restart(order, shard)));
     });
+}
+
+#[test]
+fn any_call_may_fail_and_a_restart_changes_nothing_1_of_4() {
+    fail_any_call_of_each_order(0);
+}
+
+#[test]
+fn any_call_may_fail_and_a_restart_changes_nothing_2_of_4() {
+    fail_any_call_of_each_order(1);
+}
+
+#[test]
+fn any_call_may_fail_and_a_restart_changes_nothing_3_of_4() {
+    fail_any_call_of_each_order(2);
+}
+
+#[test]
+fn any_call_may_fail_and_a_restart_changes_nothing_4_of_4() {
+    fail_any_call_of_each_order(3);
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    io::{self, Write},
     net::{Ipv4Addr, SocketAddrV4},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     path::{Path, PathBuf},
     process::{self, Child, Command, ExitStatus, Output, Stdio},
     sync::atomic::{AtomicU16, Ordering},
@@ -20,6 +22,10 @@ pub const DRIFTNET: &str = env!("CARGO_BIN_EXE_driftnet");
 const OPERATOR: &str = "tester";
 /// Ends a test that hangs. It is no measure of speed.
 const GIVE_UP: Duration = Duration::from_secs(120);
+/// A wait that ends with less than this to spare gets a remark.
+const NEAR_MISS: Duration = Duration::from_secs(40);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Harbour {
     /// First, so that the daemons end before their folder goes.
@@ -28,6 +34,8 @@ pub struct Harbour {
     pub environment: BTreeMap<&'static str, String>,
     daemons: BTreeMap<String, Child>,
     stations: Vec<String>,
+    /// The logs of each station's earlier runs, for the report of a failure.
+    earlier_logs: Vec<(String, String)>,
     number: u16,
     root: TempDir,
 }
@@ -53,6 +61,7 @@ impl Harbour {
             environment: [("XDG_STATE_HOME", "/dev/null".into())].into(),
             daemons: BTreeMap::new(),
             stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
+            earlier_logs: Vec::new(),
             number: HARBOURS.fetch_add(1, Ordering::Relaxed),
             root: tempfile::tempdir().unwrap(),
         }
@@ -246,6 +255,7 @@ impl Harbour {
             .current_dir(self.path(station));
         // A daemon outlives its killed launcher by a moment, and must not write into the next run's log.
         let log = self.path(station).join("log");
+        self.earlier_logs.extend(fs::read_to_string(&log).map(|text| (station.into(), text)));
         _ = fs::remove_file(&log);
         driftnet.stdout(Stdio::null()).stderr(File::create(log).unwrap());
         self.daemons.insert(station.into(), self.group.spawn(&mut driftnet).unwrap());
@@ -316,22 +326,66 @@ impl Harbour {
         });
     }
 
-    pub fn wait_until(&self, what: &str, mut done: impl FnMut() -> bool) {
-        let start = Instant::now();
-        while !done() {
-            assert!(start.elapsed() < GIVE_UP, "gave up waiting until {what}");
-            thread::sleep(Duration::from_millis(25));
+    pub fn wait_until(&self, what: &str, done: impl FnMut() -> bool) {
+        self.wait_out(Duration::ZERO, what, done);
+    }
+
+    /// Waits for something that is not due until a `timer` of the daemon's has run out.
+    pub fn wait_out(&self, timer: Duration, what: &str, done: impl FnMut() -> bool) {
+        poll(timer + GIVE_UP, LONGEST_PAUSE, what, done);
+    }
+
+    /// For a `done` that also checks, or does, something all the while. It is called at a steady pace, whatever it costs.
+    pub fn watch_until(&self, what: &str, done: impl FnMut() -> bool) {
+        poll(GIVE_UP, SHORTEST_PAUSE, what, done);
+    }
+}
+
+fn poll(limit: Duration, longest_pause: Duration, what: &str, mut done: impl FnMut() -> bool) {
+    let start = Instant::now();
+    loop {
+        let asked = Instant::now();
+        if done() {
+            break;
         }
+        assert!(start.elapsed() < limit, "gave up waiting until {what}");
+        // To ask may be to run a command, and a test that only waits must leave the processor to the daemons.
+        thread::sleep((asked.elapsed() * 15).clamp(SHORTEST_PAUSE, longest_pause));
+    }
+    if start.elapsed() + NEAR_MISS > limit {
+        remark(&format!("it waited {} of its {} s until {what}", start.elapsed().as_secs(), limit.as_secs()));
     }
 }
 
 impl Drop for Harbour {
     fn drop(&mut self) {
         if thread::panicking() {
+            for (station, log) in &self.earlier_logs {
+                eprintln!("--- {station}, in an earlier run\n{log}");
+            }
             for station in &self.stations {
                 eprintln!("--- {station}\n{}", self.read(&format!("{station}/log")));
             }
         }
+    }
+}
+
+/// Says something of a test that passes. `.ci/run` lists these lines.
+pub fn remark(text: &str) {
+    let line = format!("remark: {}: {text}\n", thread::current().name().unwrap_or("a test's thread"));
+    // Not `eprintln!`, which the test runner hides when a test passes.
+    io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+/// Plays the `story` of a known bug, which is to panic with this `symptom`. Any other panic fails the test. Real daemons
+/// do not show every bug in every run, so a story that ends well only gets a remark.
+pub fn known_bug(symptom: &str, story: impl FnOnce()) {
+    let Err(panic) = catch_unwind(AssertUnwindSafe(story)) else {
+        return remark("its known bug did not show. If that is fixed, take `known_bug` out of the test.");
+    };
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+    if !message.is_some_and(|message| message.contains(symptom)) {
+        resume_unwind(panic);
     }
 }
 
@@ -340,4 +394,11 @@ pub fn noise(seed: u32, len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
     bytes
+}
+
+#[test]
+fn a_known_bug_hides_no_other_failure() {
+    known_bug("it sank", || panic!("it sank"));
+    known_bug("it sank", || assert_eq!(1, 2, "it sank"));
+    assert!(catch_unwind(|| known_bug("it sank", || panic!("it ran aground"))).is_err());
 }

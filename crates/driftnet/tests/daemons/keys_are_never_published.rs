@@ -1,6 +1,6 @@
 use std::{fs, process::Command};
 
-use crate::harbour::{Harbour, noise};
+use crate::harbour::{Harbour, known_bug, noise};
 
 #[test]
 fn whatever_their_file_is_called_and_wherever_in_it_they_lie() {
@@ -188,12 +188,13 @@ fn nor_as_strings_of_source_code_or_in_base64() {
 
 /// A known issue: journal/bugs/17.140-a-key-in-source-code-or-base64.md.
 #[test]
-#[should_panic(expected = "should fail cleanly")]
 fn nor_packed_and_then_in_base64() {
-    let harbour = Harbour::new(&["auk"]);
-    harbour.write_model(2);
-    let packed = zstd::encode_all(harbour.read("fleet/release.key").repeat(3).as_bytes(), 19).unwrap();
-    let text = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, packed);
-    fs::write(harbour.path("model2/settings"), text).unwrap();
-    harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
+    known_bug("should fail cleanly", || {
+        let harbour = Harbour::new(&["auk"]);
+        harbour.write_model(2);
+        let packed = zstd::encode_all(harbour.read("fleet/release.key").repeat(3).as_bytes(), 19).unwrap();
+        let text = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, packed);
+        fs::write(harbour.path("model2/settings"), text).unwrap();
+        harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
+    });
 }

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
-    harbour::{DRIFTNET, Harbour},
+    harbour::{DRIFTNET, Harbour, known_bug},
 };
 
 fn on_version_2() -> Harbour {
@@ -117,20 +117,22 @@ fn a_full_btrfs_disk_takes_a_rollback() {
 
 /// A known issue. A full ZFS, or a full btrfs with a snapshot, refuses even a write into the log's reserve, in both places.
 #[test]
-#[should_panic(expected = "the rollback is lost")]
 fn a_full_disk_on_which_no_reserve_works() {
-    let (mut harbour, disk) = (on_version_2(), FaultyDisk::new());
-    switch_off(&mut harbour);
-    harbour.start_with("auk", disk.driftnet());
-    let _full =
-        ["auk/data", "auk/second"].map(|place| disk.fault(Calls::WRITE, place, Effect::Fail(libc::ENOSPC)));
-    harbour.at_shore("rollback 2");
-    harbour.wait_for("auk", "heard_rollback", 2);
-    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::KILL));
-    let (_, contents) =
-        Store::open(Arc::new(RealDisk::only_to_read(harbour.path("auk/data"))), Arc::new(Direct)).unwrap();
-    assert!(
-        contents.records.iter().any(|it| matches!(it.content, Content::Rollback(_))),
-        "the rollback is lost"
-    );
+    known_bug("the rollback is lost", || {
+        let (mut harbour, disk) = (on_version_2(), FaultyDisk::new());
+        switch_off(&mut harbour);
+        harbour.start_with("auk", disk.driftnet());
+        let _full = ["auk/data", "auk/second"]
+            .map(|place| disk.fault(Calls::WRITE, place, Effect::Fail(libc::ENOSPC)));
+        harbour.at_shore("rollback 2");
+        harbour.wait_for("auk", "heard_rollback", 2);
+        ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::KILL));
+        let (_, contents) =
+            Store::open(Arc::new(RealDisk::only_to_read(harbour.path("auk/data"))), Arc::new(Direct))
+                .unwrap();
+        assert!(
+            contents.records.iter().any(|it| matches!(it.content, Content::Rollback(_))),
+            "the rollback is lost"
+        );
+    });
 }

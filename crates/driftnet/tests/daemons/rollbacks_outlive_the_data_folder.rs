@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
-    harbour::Harbour,
+    harbour::{Harbour, known_bug},
 };
 
 fn remembered(harbour: &Harbour, station: &str) -> Vec<Kept> {
@@ -148,14 +148,15 @@ fn recover_merges_the_two_places_both_ways() {
 
 /// A known issue, for a detector that starts by itself on `current`: journal/bugs/A1-old-disk.md.
 #[test]
-#[should_panic(expected = "it chose the rolled-back version")]
 fn recover_heeds_a_station_in_range_if_both_places_are_lost() {
-    let mut harbour = after_a_rollback();
-    bring_back(&harbour, "a");
-    fs::remove_dir_all(harbour.path("a/second")).unwrap();
-    harbour.start("shore");
-    harbour.ok("recover --config a/driftnet.toml");
-    assert!(!harbour.is_current("a", 2), "it chose the rolled-back version");
+    known_bug("it chose the rolled-back version", || {
+        let mut harbour = after_a_rollback();
+        bring_back(&harbour, "a");
+        fs::remove_dir_all(harbour.path("a/second")).unwrap();
+        harbour.start("shore");
+        harbour.ok("recover --config a/driftnet.toml");
+        assert!(!harbour.is_current("a", 2), "it chose the rolled-back version");
+    });
 }
 
 #[test]

@@ -4,7 +4,10 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::{harbour::Harbour, several_shores_share_one_log::etcd_address};
+use crate::{
+    harbour::{Harbour, known_bug},
+    several_shores_share_one_log::etcd_address,
+};
 
 fn shore_and_gateway() -> Harbour {
     let mut harbour = Harbour::new(&["auk"]);
@@ -115,18 +118,19 @@ fn a_gateway_gets_the_summary_of_the_rollbacks_whether_or_not_it_was_away() {
 
 /// An open bug: journal/bugs/2.140.
 #[test]
-#[should_panic(expected = "the bundle had no summary")]
 fn so_does_a_boat_that_only_gets_bundles() {
-    let mut harbour = Harbour::new(&["auk"]);
-    harbour.start("shore");
-    for version in 2..4 {
-        harbour.publish(version);
-        harbour.at_shore(&format!("rollback {version}"));
-    }
-    harbour.wait_until("shore has signed a summary", || harbour.path("shore/data/summary").exists());
-    harbour.at_shore("export bundle");
-    harbour.stop("shore", Signal::TERM);
-    harbour.start("auk");
-    harbour.ok("import bundle --config auk/driftnet.toml");
-    assert!(harbour.path("auk/data/summary").exists(), "the bundle had no summary");
+    known_bug("the bundle had no summary", || {
+        let mut harbour = Harbour::new(&["auk"]);
+        harbour.start("shore");
+        for version in 2..4 {
+            harbour.publish(version);
+            harbour.at_shore(&format!("rollback {version}"));
+        }
+        harbour.wait_until("shore has signed a summary", || harbour.path("shore/data/summary").exists());
+        harbour.at_shore("export bundle");
+        harbour.stop("shore", Signal::TERM);
+        harbour.start("auk");
+        harbour.ok("import bundle --config auk/driftnet.toml");
+        assert!(harbour.path("auk/data/summary").exists(), "the bundle had no summary");
+    });
 }

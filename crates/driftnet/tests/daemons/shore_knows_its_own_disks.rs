@@ -158,7 +158,7 @@ fn a_revocation_that_only_a_dead_disk_has_is_missed_and_suspends_the_tokens() {
 
     let _dead = disk.fault(Calls::READ, "shore/second", Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
-    harbour.wait_until("it gives the disk up", || {
+    harbour.watch_until("it gives the disk up", || {
         assert!(!leaked.run("status").status.success(), "the revoked token works");
         harbour.status("shore")["fleet"]["restored"] == true
     });

@@ -9,7 +9,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harbour::{DRIFTNET, Harbour, noise};
+use crate::harbour::{DRIFTNET, Harbour, known_bug, noise};
 
 /// Auk, which is next to shore, only relays the track. Brant runs it.
 const BOATS: [&str; 2] = ["auk", "brant"];
@@ -355,19 +355,21 @@ fn a_boat_that_has_lost_its_label_is_unreverted_until_it_says_otherwise() {
 
 /// A known issue: journal/bugs/4.80-a-first-model-is-blamed-for-a-detector-that-is-down.md.
 #[test]
-#[should_panic(expected = "the sound model was blamed")]
 fn a_first_model_is_tried_again_after_an_outage_that_fails_its_check() {
-    let mut harbour = Harbour::new(&["auk"]);
-    harbour.configure("auk", &format!("{HOOKS}check = 'echo >> tries; [ $(wc -l < tries) -gt 2 ]'"));
-    harbour.start_all();
-    harbour.ok("new-track sorter --fleet fleet");
-    harbour.at_shore("import fleet/sorter.track");
-    let runs = |version| harbour.status("auk")["tracks"]["sorter"]["running"] == version;
-    harbour.wait_until("it has none", || runs(1));
-    harbour.release_sorter(2, "fleet/release.key");
-    harbour
-        .wait_until("it loads, or is recalled", || runs(2) || harbour.count("auk", "heard_rollback", 2) > 0);
-    assert!(runs(2), "the sound model was blamed");
+    known_bug("the sound model was blamed", || {
+        let mut harbour = Harbour::new(&["auk"]);
+        harbour.configure("auk", &format!("{HOOKS}check = 'echo >> tries; [ $(wc -l < tries) -gt 2 ]'"));
+        harbour.start_all();
+        harbour.ok("new-track sorter --fleet fleet");
+        harbour.at_shore("import fleet/sorter.track");
+        let runs = |version| harbour.status("auk")["tracks"]["sorter"]["running"] == version;
+        harbour.wait_until("it has none", || runs(1));
+        harbour.release_sorter(2, "fleet/release.key");
+        harbour.wait_until("it loads, or is recalled", || {
+            runs(2) || harbour.count("auk", "heard_rollback", 2) > 0
+        });
+        assert!(runs(2), "the sound model was blamed");
+    });
 }
 
 impl Harbour {

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use super::{CONFIG, DETECTOR, LAUNCHER, PROGRAM, launcher, program_for};
 use crate::{
-    harbour::{DRIFTNET, Harbour},
+    harbour::{DRIFTNET, Harbour, known_bug},
     real_broadcast_crosses_hops::Air,
 };
 
@@ -188,9 +188,10 @@ fn keeps_with_two_behind(neighbours: &[&str], coot_sails_away: bool) -> bool {
 
 /// A known issue: journal/bugs/4.44-a-trial-passes-a-boat-that-does-not-relay.md.
 #[test]
-#[should_panic(expected = "it kept a config that cuts off a boat")]
 fn or_only_one_of_two_boats_behind_it() {
-    assert!(!keeps_with_two_behind(&["shore", "brant"], false), "it kept a config that cuts off a boat");
+    known_bug("it kept a config that cuts off a boat", || {
+        assert!(!keeps_with_two_behind(&["shore", "brant"], false), "it kept a config that cuts off a boat");
+    });
 }
 
 #[test]

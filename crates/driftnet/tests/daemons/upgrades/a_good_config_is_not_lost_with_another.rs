@@ -7,7 +7,7 @@ use driftnet_launcher::Slots;
 use rustix::process::Signal;
 
 use super::{CONFIG, PROGRAM, launcher};
-use crate::harbour::Harbour;
+use crate::harbour::{Harbour, known_bug};
 
 /// The file `has` says whose commands loaded which version.
 fn commands_of(author: &str) -> String {
@@ -320,11 +320,13 @@ fn even_if_a_newer_program_is_staged() {
 
 /// A known issue: journal/bugs/4.106-corruption-drops-a-kept-config.md.
 #[test]
-#[should_panic(expected = "it fell to the packaged program")]
 fn a_damaged_program_runs_on_from_the_second_place() {
-    let harbour = with_a_ruined_program();
-    harbour.wait_until("it names its program", || !harbour.status_on("auk", PROGRAM)["running"].is_null());
-    assert!(harbour.status_on("auk", PROGRAM)["running"] == 2, "it fell to the packaged program");
+    known_bug("it fell to the packaged program", || {
+        let harbour = with_a_ruined_program();
+        harbour
+            .wait_until("it names its program", || !harbour.status_on("auk", PROGRAM)["running"].is_null());
+        assert!(harbour.status_on("auk", PROGRAM)["running"] == 2, "it fell to the packaged program");
+    });
 }
 
 fn about_to_look_back() -> Harbour {
@@ -345,15 +347,16 @@ fn a_look_back_does_not_judge_the_model_by_an_older_health() {
 
 /// A known issue: journal/bugs/4.108-a-held-boat-looks-back.md.
 #[test]
-#[should_panic(expected = "it looked back")]
 fn a_held_boat_does_not_look_back() {
-    let mut harbour = about_to_look_back();
-    harbour.at_shore("hold 6h auk --wait");
-    harbour.stop("shore", Signal::TERM);
-    let began = Instant::now();
-    harbour.wait_until("it has had the time", || {
-        assert!(harbour.events("auk", "looking_back").is_empty(), "it looked back");
-        began.elapsed() > Duration::from_secs(115)
+    known_bug("it looked back", || {
+        let mut harbour = about_to_look_back();
+        harbour.at_shore("hold 6h auk --wait");
+        harbour.stop("shore", Signal::TERM);
+        let began = Instant::now();
+        harbour.watch_until("it has had the time", || {
+            assert!(harbour.events("auk", "looking_back").is_empty(), "it looked back");
+            began.elapsed() > Duration::from_secs(115)
+        });
     });
 }
 

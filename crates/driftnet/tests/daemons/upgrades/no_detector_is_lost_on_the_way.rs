@@ -4,7 +4,7 @@ use driftnet_launcher::Slots;
 use rustix::process::Signal;
 
 use super::{CONFIG, DETECTOR, PROGRAM, launcher};
-use crate::harbour::Harbour;
+use crate::harbour::{Harbour, known_bug};
 
 /// A detector that is another service. The file `has` names its version.
 const SERVICE: &str = "[detector]\nactivate = 'echo $DRIFTNET_VERSION > has'\nstop = 'echo off > has'\n";
@@ -177,34 +177,37 @@ fn an_inherited_activate_that_reboots_the_boat_in_order_gives_way_too() {
 
 /// A known issue: journal/bugs/4.121-clean-stops-count-against-an-activate.md.
 #[test]
-#[should_panic(expected = "it gave up a sound command")]
 fn clean_stops_do_not_count_against_an_inherited_activate() {
-    let harbour = ended_in_activate(SERVICE, Signal::TERM);
-    harbour
-        .wait_until("it loads", || harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3);
-    assert_eq!(harbour.read("auk/fatal").len(), 4, "it gave up a sound command");
+    known_bug("it gave up a sound command", || {
+        let harbour = ended_in_activate(SERVICE, Signal::TERM);
+        harbour.wait_until("it loads", || {
+            harbour.read("auk/has") == "1\n" || harbour.read("auk/fatal").len() > 3
+        });
+        assert_eq!(harbour.read("auk/fatal").len(), 4, "it gave up a sound command");
+    });
 }
 
 /// A known issue: journal/bugs/4.51-a-configs-command-takes-the-boat-down.md.
 #[test]
-#[should_panic(expected = "it started that detector again")]
 fn an_inherited_detector_that_takes_the_boat_down_once_it_has_loaded_gives_way_too() {
-    let harbour = Harbour::upgradable(&["auk"]);
-    harbour.configure("auk", "[detector]\nactivate = 'echo own > by'\nstop = 'true'");
-    let harbour = harbour.launch(&["auk"]);
-    harbour.publish_config(2, "[detector]\nactivate = 'echo released > by'\nstop = 'true'");
-    harbour.stage_on(CONFIG, 2);
-    harbour.wait_on("auk", CONFIG, 2);
-    let mut harbour = set_aside(harbour);
-    for _ in 0..4 {
+    known_bug("it started that detector again", || {
+        let harbour = Harbour::upgradable(&["auk"]);
+        harbour.configure("auk", "[detector]\nactivate = 'echo own > by'\nstop = 'true'");
+        let harbour = harbour.launch(&["auk"]);
+        harbour.publish_config(2, "[detector]\nactivate = 'echo released > by'\nstop = 'true'");
+        harbour.stage_on(CONFIG, 2);
+        harbour.wait_on("auk", CONFIG, 2);
+        let mut harbour = set_aside(harbour);
+        for _ in 0..4 {
+            harbour.wait_on("auk", "default", 1);
+            harbour.wait_until("it has saved that the load ended", || {
+                harbour.read("auk/data/detectors.json").contains(r#""unended": {}"#)
+            });
+            restart(&mut harbour, Signal::KILL);
+        }
         harbour.wait_on("auk", "default", 1);
-        harbour.wait_until("it has saved that the load ended", || {
-            harbour.read("auk/data/detectors.json").contains(r#""unended": {}"#)
-        });
-        restart(&mut harbour, Signal::KILL);
-    }
-    harbour.wait_on("auk", "default", 1);
-    assert!(harbour.read("auk/by") == "own\n", "it started that detector again");
+        assert!(harbour.read("auk/by") == "own\n", "it started that detector again");
+    });
 }
 
 #[test]

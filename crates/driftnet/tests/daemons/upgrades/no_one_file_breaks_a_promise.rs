@@ -166,8 +166,7 @@ fn play(original: &Harbour, file: &Path, harm: Harm, disk: &FaultyDisk) {
     harbour.stop("auk", Signal::KILL);
 }
 
-#[test]
-fn at_a_start_or_under_a_running_daemon() {
+fn play_on_each_file(chosen: Harm) {
     let original = prepare();
     let (boat, older) = (original.path("auk"), original.path("older"));
     let files = ["data", "second", "identity"].into_iter().flat_map(|place| files_under(&boat, place.into()));
@@ -180,8 +179,10 @@ fn at_a_start_or_under_a_running_daemon() {
         Harm::FailOneRead => !boat.join(file).is_symlink(),
         Harm::FlipABit => true,
     });
-    println!("{} cases", cases.len());
     assert!(cases.len() > 150);
+    cases.retain(|&(_, harm)| harm == chosen);
+    println!("{} cases", cases.len());
+    assert!(!cases.is_empty());
 
     let (cases, failed) = (Mutex::new(cases), Mutex::new(Vec::new()));
     let next = || cases.lock().unwrap().pop();
@@ -203,4 +204,24 @@ fn at_a_start_or_under_a_running_daemon() {
     });
     let failed = failed.into_inner().unwrap();
     assert!(failed.is_empty(), "{}", failed.join("\n"));
+}
+
+#[test]
+fn if_it_is_deleted() {
+    play_on_each_file(Harm::Delete);
+}
+
+#[test]
+fn if_an_older_copy_is_put_back() {
+    play_on_each_file(Harm::PutBack);
+}
+
+#[test]
+fn if_a_bit_flips() {
+    play_on_each_file(Harm::FlipABit);
+}
+
+#[test]
+fn if_one_read_fails() {
+    play_on_each_file(Harm::FailOneRead);
 }
