@@ -7,11 +7,12 @@
 
 use std::{
     cell::Cell,
-    fs::File,
+    fs::{self, File},
     ops::{BitOr, RangeInclusive},
     os::unix::fs::FileExt,
     path::Path,
     process::Command,
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -23,6 +24,16 @@ use crate::harbour::DRIFTNET;
 const RULES: u64 = 256;
 const RULE_SIZE: u64 = 256;
 const STRUCK_AT: u64 = 24;
+
+/// faulty_disk.c as a library. Some tests make hundreds of disks, so it is compiled once.
+static SHIM: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let folder = tempfile::tempdir().unwrap();
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemons/faulty_disk.c");
+    let (mut cc, library) = (Command::new("cc"), folder.path().join("shim.so"));
+    cc.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source).arg("-ldl");
+    assert!(cc.status().expect("this test needs cc").success());
+    fs::read(library).unwrap()
+});
 
 /// Kinds of file call. Join them with `|`.
 #[derive(Clone, Copy, Debug)]
@@ -78,10 +89,7 @@ impl FaultyDisk {
     /// The disk is sound until it is given a fault.
     pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemons/faulty_disk.c");
-        let mut cc = Command::new("cc");
-        cc.args(["-shared", "-fPIC", "-o"]).arg(folder.path().join("shim.so")).arg(source).arg("-ldl");
-        assert!(cc.status().expect("this test needs cc").success());
+        fs::write(folder.path().join("shim.so"), &*SHIM).unwrap();
         let rules = File::create_new(folder.path().join("rules")).unwrap();
         rules.set_len(RULES * RULE_SIZE).unwrap();
         Self { folder, rules, made: Cell::new(0) }
