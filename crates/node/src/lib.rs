@@ -39,10 +39,11 @@ mod timers;
 mod track;
 pub mod wire;
 
+pub use air::{InterfaceCounters, OtherTraffic, YieldStatus};
 pub use checkpoints::MOST_ECHOES;
 pub use cut::cut;
 pub use driftnet_base::{
-    Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, RadioNumber, Time, backoff,
+    Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, RadioNumber, Rests, Time, backoff,
 };
 pub use driftnet_transfer as transfer;
 pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};

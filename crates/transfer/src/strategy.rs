@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Position, Radio, Rng, Time, crowd};
+use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Position, Radio, Rng, Spells, Time, crowd};
 
 use crate::{Chunks, Counters, Payload, Protocol, SymbolId};
 
@@ -40,6 +40,11 @@ pub trait Strategy: Send {
     /// What a byte of a whole model costs to fetch, in bytes of a delta.
     fn model_cost(&self) -> u64 {
         1
+    }
+
+    /// When the next of these spells would end, if senders nearby may be keeping to a common clock.
+    fn spell_ends_at(&self, _now: Time, _spells: Spells) -> Option<Time> {
+        None
     }
 
     /// A link that has just been found to be far slower than the radio's configured rate.
@@ -84,6 +89,8 @@ pub struct Context<'a> {
     pub now: Time,
     pub id: BoatId,
     pub radio: Radio,
+    /// The spells that a schedule's sender must keep to, while there is other traffic.
+    pub spells: Option<Spells>,
     /// Where this boat is, if it has had a fix in the last ten seconds.
     pub position: Option<Position>,
     /// Whether the node is signing the strategy's messages, and passing on only those that their sender has signed.
@@ -100,6 +107,11 @@ impl Context<'_> {
     /// Sends one message at once, to every boat in range.
     pub fn broadcast(&mut self, message: &impl Protocol) {
         self.air.send(Class::Control, None, vec![Payload::new(message)]);
+    }
+
+    /// The share of the time that the [`spells`](Self::spells) take.
+    pub(crate) fn spells_share(&self) -> f64 {
+        self.spells.map_or(1.0, |spells| spells.share())
     }
 
     /// A random moment between `least` and `most` from now.

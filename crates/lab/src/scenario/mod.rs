@@ -236,6 +236,8 @@ pub struct RadioSettings {
     pub share: Option<Share>,
     /// In the simulator, the stations with these names are not told it.
     pub uncapped: Vec<String>,
+    /// Stations that make no room for other traffic, and pass on no word of it.
+    pub unyielding: Vec<String>,
     pub loss: Share,
     pub loss_spread: Share,
     pub loss_burst: Span,
@@ -302,6 +304,7 @@ impl Default for RadioSettings {
             nominal_rate: None,
             share: None,
             uncapped: Vec::new(),
+            unyielding: Vec::new(),
             loss: Share(0.2),
             loss_spread: Share(0.0),
             loss_burst: Span(0),

@@ -182,6 +182,12 @@ impl SimFleet {
         if now >= self.world.placed_at + FIX_EVERY {
             self.world.placed_at = now - now % FIX_EVERY;
             self.world.points.copy_from_slice(media(&mut self.radios).first().points());
+            self.world.other_traffic.clear();
+            for (&number, radio) in &mut self.radios {
+                let counters =
+                    (0..self.boats.len()).map(|station| radio.medium().interface_counters(station));
+                self.world.other_traffic.insert(number, counters.collect());
+            }
         }
     }
 

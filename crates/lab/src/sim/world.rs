@@ -12,6 +12,7 @@ use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, TrackN
 
 use super::{math::SharedMath, processor::Processor};
 use crate::{
+    radio::InterfaceCounters,
     scenario::{Chart, Point, RadioSettings, Scenario},
     sickness::Sickness,
     signer,
@@ -49,6 +50,8 @@ pub(super) struct World {
     /// Where each station was at `placed_at`, which moves on once a second.
     pub points: Vec<Point>,
     pub placed_at: Micros,
+    /// What each station's interfaces had counted of other traffic by then.
+    pub other_traffic: BTreeMap<RadioNumber, Vec<InterfaceCounters>>,
     pub releases: BTreeMap<Version, Release>,
     pub codewords: Codewords,
     /// Each published model's hash as the history gives it, by the hash of its index. Both cover every
@@ -81,6 +84,7 @@ impl World {
             chart: scenario.chart.clone(),
             points: scenario.chart.points(),
             placed_at: 0,
+            other_traffic: BTreeMap::new(),
             releases: BTreeMap::new(),
             codewords: Codewords::default(),
             hashes: BTreeMap::new(),

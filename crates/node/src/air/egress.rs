@@ -16,7 +16,7 @@ use super::{
     census::Census,
     paced::Paced,
     shares::{ANY, CLASSES, Class},
-    timers,
+    timers, yielding,
 };
 use crate::{
     context::Context,
@@ -45,6 +45,8 @@ pub(crate) struct Egress {
     symbols: Option<(Time, Time)>,
     slots: Option<ControlSlots>,
     piggybacked: Vec<Message>,
+    /// What goes with each greeting and beacon as it leaves.
+    pub(super) enclosure: Option<Message>,
     paced: Paced,
     /// No symbol is sent before this.
     quiet_until: Time,
@@ -68,6 +70,7 @@ impl Egress {
             symbols: None,
             slots: None,
             piggybacked: Vec::new(),
+            enclosure: None,
             paced: Paced::new(),
             quiet_until: Time::default(),
             hushed_until: Time::default(),
@@ -91,6 +94,14 @@ impl Egress {
             return self.piggybacked.extend_from_slice(messages);
         }
         let mut messages = std::borrow::Cow::from(messages);
+        if let Some(enclosure) = &self.enclosure
+            && (class == Class::Beacon || yielding::is_a_greeting(&messages))
+        {
+            messages.to_mut().push(enclosure.clone());
+            if !wire::fits(&messages) {
+                messages.to_mut().pop();
+            }
+        }
         while class == Class::Beacon
             && let Some(waiting) = self.piggybacked.pop()
         {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Time, crowd};
 
-use super::{Class, Egress, timers};
+use super::{Class, Egress, InterfaceCounters, timers, yielding::Yielding};
 use crate::{
     context::Context,
     wire::{Frame, Message},
@@ -23,6 +23,7 @@ pub(crate) struct Interface {
     /// When the last frame came that was made for this radio, and how many have come that were made for another.
     pub heard_at: Option<Time>,
     pub strays: u64,
+    pub yielding: Yielding,
     sweep_at: Time,
 }
 
@@ -36,22 +37,40 @@ impl Interface {
             egress: Egress::new(cx.now, number, radio, cx.rng.fork()),
             heard_at: None,
             strays: 0,
+            yielding: Yielding::new(radio),
             sweep_at: cx.now,
         }
     }
 
     pub fn deadline(&self) -> Time {
-        self.egress.deadline()
+        self.egress.deadline().min(self.yielding.deadline())
     }
 
     /// Call at the deadline, and about once a second.
-    pub fn poll(&mut self, cx: &Context) {
+    pub fn poll(&mut self, cx: &mut Context) {
         if cx.now >= self.sweep_at {
             self.sweep_at = cx.now + timers::SWEEP_INTERVAL;
             self.neighbours.forget_the_silent(cx.now, self.hellos_apart(cx), self.egress.has_control_slots());
+            self.yielding.forget_all_but(&self.neighbours);
             self.egress.set_crowd(cx.now, self.neighbours.crowd());
         }
+        self.poll_yielding(cx);
         self.egress.poll(cx.now, &self.neighbours);
+    }
+
+    fn poll_yielding(&mut self, cx: &mut Context) {
+        if self.yielding.review(cx, self.neighbours.crowd()) {
+            self.egress.enclosure = self.yielding.word(cx.now);
+        }
+        if self.yielding.has_news(cx, self.neighbours.crowd())
+            && let Some(word) = self.yielding.word(cx.now)
+        {
+            self.egress.send(cx, Class::Control, None, &[word]);
+        }
+    }
+
+    pub fn handle_counters(&mut self, now: Time, counters: InterfaceCounters) {
+        self.yielding.handle_counters(now, counters, &self.egress);
     }
 
     /// How far apart a station's hellos must be in this crowd, to keep to their share of the air.
@@ -71,6 +90,9 @@ impl Interface {
             (Some(digest), false) => self.neighbours.greeted_under_old_key(cx.now, frame.sender, digest),
             (None, true) => self.neighbours.heard(cx.now, frame.sender),
             (None, false) => {}
+        }
+        if keyring.is_newest(frame) && self.neighbours.contains(frame.sender) {
+            self.yielding.hear(cx.now, frame.sender, messages);
         }
         self.egress.set_crowd(cx.now, self.neighbours.crowd());
     }

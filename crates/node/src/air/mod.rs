@@ -6,6 +6,7 @@
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
 //! - `paced`: broadcasts that go to one neighbour at a time.
+//! - `yielding`: how much room to leave for other traffic.
 
 mod account;
 mod airtime;
@@ -18,7 +19,9 @@ mod paced;
 mod shares;
 mod timers;
 mod turn;
+mod yielding;
 
+pub use self::yielding::{InterfaceCounters, OtherTraffic, YieldStatus};
 pub(crate) use self::{
     egress::Egress,
     interface::Interface,

@@ -68,6 +68,7 @@ impl Transfer {
         let position = cx.position();
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
         let (now, id) = (cx.now, cx.id);
+        let spells = interface.yielding.spells;
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, now };
@@ -77,6 +78,7 @@ impl Transfer {
                 now,
                 id,
                 radio,
+                spells,
                 position,
                 is_wary,
                 rng,

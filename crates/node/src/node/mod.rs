@@ -5,6 +5,7 @@ mod checkpoints;
 mod for_shore;
 mod handover;
 mod leftovers;
+mod other_traffic;
 mod radios;
 mod records;
 mod saving;
@@ -191,7 +192,7 @@ impl Node {
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.cx.now = now;
-        self.interfaces.iter_mut().for_each(|interface| interface.poll(&self.cx));
+        self.interfaces.iter_mut().for_each(|interface| interface.poll(&mut self.cx));
         self.interfaces.count_hops();
         if now >= self.gossip.deadline() {
             let greetings = |cx: &Context, interface: &Interface| {

@@ -11,7 +11,7 @@ use driftnet_release::{
 use driftnet_transfer::{Payload, Protocol, floor};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, FloodedReport, GradientAdvert, Proof, StreamId};
+use super::{Batch, FloodedReport, GradientAdvert, Proof, StreamId, TrafficWord};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -105,6 +105,8 @@ pub enum Message {
     /// The newest signed [`Checkpoint`](driftnet_release::Checkpoint) that I hold.
     Checkpoint(Bytes),
     RollCall(RollCall),
+    /// What I know of other traffic on this radio.
+    OtherTraffic(TrafficWord),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -3,6 +3,7 @@
 mod frame;
 mod keyring;
 mod message;
+mod other_traffic;
 mod reports;
 mod signature;
 
@@ -11,5 +12,6 @@ pub use frame::{BadFrame, Body, Frame, Sealer, Unsealed, fits, size};
 pub use keyring::Keyring;
 pub(crate) use message::repeats_a_kind;
 pub use message::{Digest, Message, PIECE_SIZE, Piece, RecordTag, RollCall, RouteAdvert, stream_id};
+pub use other_traffic::{Gates, Sighting, TrafficWord};
 pub use reports::{Batch, Envelope, FloodedReport, GradientAdvert, Priority};
 pub use signature::Proof;

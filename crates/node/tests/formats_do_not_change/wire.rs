@@ -197,6 +197,19 @@ fn messages() -> Vec<(&'static str, Message)> {
                 echoes: vec!["echo".into()],
             }),
         ),
+        (
+            "other_traffic",
+            Message::OtherTraffic(TrafficWord {
+                own_load: 300,
+                gates: Gates::Own,
+                sightings: vec![Sighting {
+                    witness: BoatId(300),
+                    percent: 6,
+                    is_relayed: true,
+                    lasts_s: 200,
+                }],
+            }),
+        ),
     ]
 }
 

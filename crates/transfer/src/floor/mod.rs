@@ -17,7 +17,7 @@ mod wear;
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, ChunkId, Neighbours, Radio, StreamId, Time};
+use driftnet_base::{BitSet, BoatId, ChunkId, Neighbours, Radio, Spells, StreamId, Time};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -172,6 +172,10 @@ impl<S: Strategy> Strategy for Floor<S> {
 
     fn moves_one_stream_at_a_time(&self) -> bool {
         self.strategy.moves_one_stream_at_a_time()
+    }
+
+    fn spell_ends_at(&self, now: Time, spells: Spells) -> Option<Time> {
+        self.strategy.spell_ends_at(now, spells)
     }
 
     fn model_cost(&self) -> u64 {

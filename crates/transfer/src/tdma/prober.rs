@@ -107,6 +107,7 @@ impl Prober {
         let frame_time = timing.round.params.frame_duration();
         let earlier = self.last_frame_time.replace(frame_time);
         !timing.round.params.has_rests()
+            || cx.spells.is_some()
             || frame_time <= cx.radio.bare_airtime(MAX_DATAGRAM).mul_f64(FAR_TOO_SLOW)
             || earlier.is_some_and(|earlier| frame_time <= earlier.mul_f64(NEAR_THE_NOMINAL))
     }

@@ -121,6 +121,16 @@ impl Round {
         start + self.guard..start + (span.end - span.start) - self.guard
     }
 
+    /// The first moment from `at` on at which a frame of this length runs into no control slot, and no cap's rest has begun.
+    pub(super) fn clear_at(&self, at: u64, length: u64) -> u64 {
+        if self.rests.is_resting(at) {
+            return self.rests.clock(self.rests.air_time(at) + 1);
+        }
+        let air = self.rests.air_time(at);
+        let next = self.control.iter().find(|slot| air < slot.span.end);
+        next.filter(|slot| slot.span.start < air + length).map_or(at, |slot| self.rests.clock(slot.span.end))
+    }
+
     /// When a slot's symbol should go on the air, and when the run of symbols that it is in begins.
     pub fn slot(&self, slot: u32) -> (u64, u64) {
         let (begins, first) = self.run_after(|control| control.slots_before <= slot);

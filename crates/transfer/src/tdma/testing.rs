@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use driftnet_base::{
-    BitSet, BoatId, ChunkId, ControlSlots, Fraction, Neighbours, Radio, RadioKind, Rng, StreamId, Time,
-    seconds,
+    BitSet, BoatId, ChunkId, ControlSlots, Fraction, Neighbours, Radio, RadioKind, Rng, Spells, StreamId,
+    Time, seconds,
 };
 
 use super::{
@@ -84,6 +84,7 @@ pub(crate) struct World {
     pub now: Time,
     pub id: BoatId,
     pub radio: Radio,
+    pub spells: Option<Spells>,
     pub is_wary: bool,
     pub neighbours: Neighbours,
     pub air: Sent,
@@ -104,7 +105,18 @@ impl World {
         let (now, air, counters) = Default::default();
         let id = BoatId(id);
         let (radio, neighbours) = (RADIO, Neighbours::new(id));
-        Self { now, id, radio, is_wary: false, neighbours, air, counters, rng: Rng::with_seed(1), delta }
+        Self {
+            now,
+            id,
+            radio,
+            spells: None,
+            is_wary: false,
+            neighbours,
+            air,
+            counters,
+            rng: Rng::with_seed(1),
+            delta,
+        }
     }
 
     /// One that is too large to be a guest.
@@ -114,11 +126,12 @@ impl World {
     }
 
     pub fn cx(&mut self) -> Context<'_> {
-        let Self { now, id, radio, is_wary, neighbours, air, counters, rng, delta } = self;
+        let Self { now, id, radio, spells, is_wary, neighbours, air, counters, rng, delta } = self;
         Context {
             now: *now,
             id: *id,
             radio: *radio,
+            spells: *spells,
             position: None,
             is_wary: *is_wary,
             rng,

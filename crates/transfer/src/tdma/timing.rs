@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use driftnet_base::{BoatId, Time};
+use driftnet_base::{BoatId, Spells, Time};
 
 use super::{
     Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
@@ -129,7 +129,7 @@ impl Timing {
             clock,
             coordinator: None,
             intrusion: Intrusion::new(),
-            lease_ends: limits.expiry(reads),
+            lease_ends: (reads + limits.kept_for()).min(timers::MAX_AGE_US),
             limits,
             news: NEWS_STEPS,
             out_of_step: 0,
@@ -170,7 +170,7 @@ impl Timing {
             return Heard::InStep;
         };
         self.schedule = other;
-        self.lease_ends = self.limits.expiry(reads);
+        self.extend_lease(reads);
         if round.params == self.round.params {
             return Heard::InStep;
         }
@@ -215,11 +215,11 @@ impl Timing {
 
     /// A neighbour that has the renewal will pass it on, once it hears that we lack it.
     pub fn is_renewal_overdue(&self) -> bool {
-        self.lease_ends < self.round.span.end + self.limits.lease.as_micros() as u64 / 2
+        self.lease_ends < self.round.span.end + self.limits.kept_for() / 2
     }
 
     pub fn rounds_in_a_lease(&self) -> f64 {
-        self.limits.lease.as_micros() as f64 / self.round.length() as f64
+        self.limits.kept_for() as f64 / self.round.length() as f64
     }
 
     /// Moves on to the round that the clock is now in. Returns whether the schedule goes on.
@@ -246,11 +246,12 @@ impl Timing {
     fn renew(&mut self, now: Time) {
         let Some(coordinator) = &mut self.coordinator else { return };
         coordinator.begin_round(now);
+        coordinator.keep_pace(self.round.params.frame_time);
         let (length, end) = (self.round.length(), self.round.span.end);
         let (age, part) =
             (self.round.span.start / length, self.limits.lease.as_micros() as u64 / LEASE_PARTS);
-        let notice =
-            (SHORTEST_NOTICE + age / ROUNDS_FOR_MORE_NOTICE).min(LONGEST_NOTICE).min(part.div_ceil(length));
+        let longest = LONGEST_NOTICE.min((self.limits.kept_for() / LEASE_PARTS).div_ceil(length));
+        let notice = (SHORTEST_NOTICE + age / ROUNDS_FOR_MORE_NOTICE).min(longest);
         let air = |params: &Params| f64::from(params.frames) * f64::from(params.frame_time);
         let may_change = |new: &Params| {
             let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
@@ -262,10 +263,20 @@ impl Timing {
         let change = change.map(|new| Params { phase: new.phase.and(Some(phase)), ..new });
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
             self.schedule.next = self.schedule.next.or(change);
-            self.lease_ends = self.limits.expiry(self.clock.read(now));
-            self.schedule.expires = self.lease_ends;
+            self.extend_lease(self.clock.read(now));
+            self.schedule.expires = self.limits.expiry(self.clock.read(now));
             self.news = NEWS_STEPS;
         }
+    }
+
+    fn extend_lease(&mut self, reads: u64) {
+        self.lease_ends = (reads + self.limits.kept_for()).min(timers::MAX_AGE_US);
+    }
+
+    /// Call before each round, with the spells that this boat keeps to.
+    pub fn set_spells(&mut self, spells: Option<Spells>) {
+        self.limits.spells = spells;
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.limits.spells = spells);
     }
 
     pub fn next_round(&self) -> Option<Round> {

@@ -14,6 +14,7 @@ mod tally;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
+pub use driftnet_node::InterfaceCounters;
 use rand::RngExt;
 
 pub(super) use self::alone::pace;
@@ -28,16 +29,6 @@ use crate::{
 
 /// How often the routes catch up with the boats. A guess, between the hello intervals of OLSR and Babel.
 const ROUTE_EVERY: Micros = 3 * SECOND;
-
-/// What a host's interface has counted of other traffic since the run began. As on a real one, a frame counts once
-/// however often it is tried, and neither acknowledgements nor frames for other stations count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct InterfaceCounters {
-    pub frames_sent: u64,
-    pub bytes_sent: u64,
-    pub frames_received: u64,
-    pub bytes_received: u64,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Message {
@@ -74,6 +65,8 @@ pub(super) struct OtherTraffic {
     jitter_dice: Dice,
     /// The messages that stations have yet to hand to their radios, and when each will. A gate would put these off.
     held: BinaryHeap<Reverse<(Micros, Station, Message)>>,
+    /// As on a real interface, a frame counts once however often it is tried, and neither acknowledgements nor frames for
+    /// other stations count.
     counters: Vec<InterfaceCounters>,
     tally: Tally,
     changes: Vec<(Micros, Change)>,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use driftnet_node::{
-    Frame, Ledgers, Output, RadioNumber, Retention, Settings, Time,
+    Frame, Ledgers, OtherTraffic, Output, RadioNumber, Retention, Settings, Time,
     wire::{Body, Unsealed},
 };
 use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
@@ -223,6 +223,11 @@ impl Boat {
             (self.time(), self.gnss.as_mut().and_then(|gnss| gnss.fix(world.points[self.station])));
         self.daemon.iter_mut().for_each(|daemon| daemon.node.handle_position(time, fix));
         self.attacker.iter_mut().for_each(|attacker| attacker.handle_position(Time(self.now), fix));
+        for (radio, _) in &world.radios[self.station] {
+            if let Some((daemon, counters)) = self.daemon.as_mut().zip(world.other_traffic.get(radio)) {
+                daemon.node.handle_counters(time, *radio, counters[self.station]);
+            }
+        }
     }
 
     fn serve(&mut self, frames: &[Incoming], until: Micros, world: &World) -> Micros {
@@ -299,7 +304,12 @@ impl Boat {
             self.wall_clock.unix_s(self.now, world.shore_keeps_time),
             world,
         ) {
-            Ok(daemon) => self.daemon = Some(Box::new(daemon)),
+            Ok(mut daemon) => {
+                if world.true_radio.unyielding.iter().any(|name| name == world.chart.name(self.station)) {
+                    daemon.node.state_other_traffic(RadioNumber::FIRST, OtherTraffic::Absent);
+                }
+                self.daemon = Some(Box::new(daemon));
+            }
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
         }
     }

@@ -1,0 +1,84 @@
+//! Thirty boats, five hops deep, share their channel with vessel control. No station is told of it.
+
+use driftnet_lab::{report::Report, scenario::Scenario, sim};
+
+use crate::{common, simulated::event};
+
+const EVEN: &str = "other_traffic = { share = 0.05, pattern = 'even' }";
+const RELAYED: &str = "other_traffic = { share = 0.1, pattern = 'relayed' }";
+const BOATS: usize = 30;
+
+/// Delivers 5 MB, with these further events. The run must keep every promise, and settle.
+fn deliver(radio: &str, events: &[String]) -> Report {
+    let boats = Vec::from_iter((0..BOATS).map(|at| [0.4 * (1 + at / 3) as f64, 0.25 * (at % 3) as f64]));
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '5MB'");
+    let text = format!(
+        "warm_up = '90s'\nlimit = '40m'\n[fleet]\npositions = ''\nmodel = '6MB'\n[radio]\n{radio}\n{publish}{}",
+        events.concat()
+    );
+    let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
+    let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+    assert!(report.passed() && report.settled_s.is_some(), "{report:#?}");
+    report
+}
+
+fn seconds(report: &Report) -> f64 {
+    report.releases[0].last_s.unwrap()
+}
+
+/// The points of loss that the delivery added, over its whole length.
+fn added_loss(report: &Report) -> f64 {
+    let figures = report.other_traffic.as_ref().unwrap();
+    100.0 * (figures.lost - figures.lost_alone)
+}
+
+/// Shore is station 0.
+fn unyielding(stations: impl Iterator<Item = usize>) -> String {
+    let name = |station| if station == 0 { "shore".to_owned() } else { format!("boat{station}") };
+    format!("unyielding = {:?}", Vec::from_iter(stations.map(name)))
+}
+
+#[test]
+fn few_messages_are_lost_whether_they_go_one_hop_or_many() {
+    let silent = seconds(&deliver("", &[]));
+    for (traffic, most_lost, most_slowed) in [(EVEN, 3.0, 3.0), (RELAYED, 4.0, 4.5)] {
+        let heedless = deliver(&format!("{traffic}\n{}", unyielding(0..=BOATS)), &[]);
+        let report = deliver(traffic, &[]);
+        assert!(added_loss(&report) < most_lost && added_loss(&heedless) > 3.0 * most_lost, "{report:#?}");
+        assert!(seconds(&report) < most_slowed * silent, "{silent} {report:#?}");
+        assert!(report.other_traffic.unwrap().delay_s < 0.08);
+    }
+}
+
+/// As while a fleet takes a new program. Whoever coordinates, the others can keep its schedule.
+#[test]
+fn stations_that_yield_and_stations_that_do_not_feed_each_other() {
+    let all_yield = seconds(&deliver(RELAYED, &[]));
+    for first in [0, 1] {
+        let report = deliver(&format!("{RELAYED}\n{}", unyielding((first..=BOATS).step_by(2))), &[]);
+        assert!(seconds(&report) < 2.0 * all_yield, "{all_yield} {report:#?}");
+    }
+}
+
+#[test]
+fn a_cap_holds_and_does_not_collapse() {
+    let silent = seconds(&deliver("share = 0.8", &[]));
+    let report = deliver("share = 0.8\nother_traffic = { share = 0.1, pattern = 'even' }", &[]);
+    assert!(seconds(&report) < 3.5 * silent && added_loss(&report) < 3.0, "{silent} {report:#?}");
+    assert!(report.air.busiest_share.unwrap() <= 0.8);
+}
+
+#[test]
+fn a_rollback_does_not_wait_for_the_rests() {
+    let report = deliver(RELAYED, &[event("at = '100s'", "rollback", "version = 2")]);
+    assert!(report.rollbacks[0].last_heard_s.unwrap() < 10.0, "{report:#?}");
+}
+
+#[test]
+fn a_boat_that_claims_heavy_traffic_slows_the_fleet_no_further_than_the_floor() {
+    let silent = seconds(&deliver("", &[]));
+    let lie =
+        event("at = '0s'", "hostile", "boats = ['boat14']\ntactic = { scheme = { lies = { traffic = 9 } } }");
+    let slowed = seconds(&deliver("", &[lie])) / silent;
+    assert!((1.5..6.5).contains(&slowed), "{slowed}");
+}

@@ -1,0 +1,257 @@
+//! Makes room for other traffic on a channel, such as vessel control. Each radio has one [`Yielding`].
+//!
+//! - `sensor`: finds this host's other traffic in its interface's counters.
+//! - `hosts`: what the neighbours say of theirs, and of their gates.
+//! - `sightings`: who has seen steady traffic, anywhere in the fleet.
+//! - `policy`: the [`Spells`] that follow, which the transfer keeps to.
+//!
+//! Invariants:
+//! - A station that knows of no other traffic and has no gate says nothing, and throws no dice.
+//! - No word makes a station take more air than it would in silence, or less than the least cap's share.
+
+mod hosts;
+mod policy;
+mod sensor;
+mod sightings;
+mod timers;
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, Neighbours, Radio, RadioKind, Spells, Time, crowd};
+use serde::{Deserialize, Serialize};
+
+pub use self::sensor::InterfaceCounters;
+use self::{
+    hosts::{Hosts, LOAD_PARTS},
+    sensor::{Reading, Sensor},
+    sightings::{MOST_PERCENT, Sightings},
+};
+use super::Egress;
+use crate::{
+    context::Context,
+    wire::{Gates, Message, TrafficWord},
+};
+
+/// News is told this many times, each time by about so many stations of a crowd. Hellos and beacons repeat it.
+const TELLINGS: u8 = 3;
+const TELLERS: f64 = 3.0;
+
+/// What the config says of other traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum OtherTraffic {
+    /// The station goes by its counters, and by what its neighbours say.
+    #[default]
+    Sensed,
+    /// The channel is Driftnet's alone, whatever anyone sees or says.
+    Absent,
+    /// At least this share of the air is taken, as by traffic that the radio relays unseen by its host.
+    Load(f64),
+}
+
+/// What a station is doing for other traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct YieldStatus {
+    /// The share of the air that other traffic takes within range of this station.
+    pub own_load: f64,
+    /// The load that it leaves room for, which may be a distant one.
+    pub load: f64,
+    /// The share of the air that its spells may take. It is 1 if the station is not yielding.
+    pub share: f64,
+    /// The station on whose word it yields, which may be itself.
+    pub witness: Option<BoatId>,
+    pub is_relayed: bool,
+    /// Whether its spells are long, because every gate within two hops works.
+    pub long_spells: bool,
+}
+
+pub(crate) struct Yielding {
+    radio: Radio,
+    pub stated: OtherTraffic,
+    sensor: Sensor,
+    reading: Reading,
+    hosts: Hosts,
+    sightings: Sightings,
+    gate_works_until: Time,
+    review_at: Time,
+    /// What the last review decided.
+    gates: Gates,
+    pub spells: Option<Spells>,
+    /// The long spells that stations within two hops may be sending.
+    gated_spells: Option<Spells>,
+    pub status: YieldStatus,
+    news: Option<News>,
+}
+
+/// A change that the neighbours should not have to wait for.
+struct News {
+    tell_at: Time,
+    tellings_left: u8,
+    /// No neighbour can tell it.
+    is_own: bool,
+}
+
+const NOT_YIELDING: YieldStatus = YieldStatus {
+    own_load: 0.0,
+    load: 0.0,
+    share: 1.0,
+    witness: None,
+    is_relayed: false,
+    long_spells: false,
+};
+
+impl Yielding {
+    pub fn new(radio: Radio) -> Self {
+        Self {
+            radio,
+            stated: OtherTraffic::Sensed,
+            sensor: Sensor::default(),
+            reading: Reading::default(),
+            hosts: Hosts::default(),
+            sightings: Sightings::default(),
+            gate_works_until: Time::default(),
+            review_at: Time::default(),
+            gates: Gates::None,
+            spells: None,
+            gated_spells: None,
+            status: NOT_YIELDING,
+            news: None,
+        }
+    }
+
+    /// On links no sender is hidden, and a short queue is all that other traffic needs.
+    fn is_off(&self) -> bool {
+        self.radio.kind == RadioKind::Links || self.stated == OtherTraffic::Absent
+    }
+
+    pub(super) fn handle_counters(&mut self, now: Time, counters: InterfaceCounters, egress: &Egress) {
+        self.sensor.sample(now, counters, egress.symbols_within(now, timers::AMONG_SYMBOLS));
+    }
+
+    pub fn handle_gate(&mut self, now: Time, works: bool) {
+        self.gate_works_until = if works { now + timers::GATE_LIFETIME } else { now };
+    }
+
+    /// Call for each frame of messages from a neighbour, under the newest key.
+    pub fn hear(&mut self, now: Time, from: BoatId, messages: &[Message]) {
+        let word =
+            messages.iter().find_map(|it| if let Message::OtherTraffic(it) = it { Some(it) } else { None });
+        if self.is_off() || word.is_none() && !is_a_greeting(messages) {
+            return;
+        }
+        self.hosts.hear(now, from, word);
+        word.into_iter().for_each(|word| self.sightings.hear(now, &word.sightings));
+    }
+
+    /// What goes with this station's greetings and beacons.
+    pub fn word(&self, now: Time) -> Option<Message> {
+        let word = TrafficWord {
+            own_load: (self.reading.sent * LOAD_PARTS).round() as u16,
+            gates: self.gates,
+            sightings: self.sightings.tell(now),
+        };
+        (word.gates > Gates::None || !word.sightings.is_empty()).then_some(Message::OtherTraffic(word))
+    }
+
+    /// The spells whose rests this station's gate should wait for, and until when that holds.
+    pub fn gated_spells(&self, now: Time) -> Option<(Spells, Time)> {
+        self.gated_spells.zip(Some(now + timers::RESTS_FORETOLD))
+    }
+
+    /// Call when some neighbours may have been forgotten.
+    pub(super) fn forget_all_but(&mut self, neighbours: &Neighbours) {
+        self.hosts.forget_all_but(neighbours);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.news.as_ref().map_or(Time::NEVER, |news| news.tell_at)
+    }
+
+    /// Call about once a second. Returns whether anything may have changed.
+    pub fn review(&mut self, cx: &mut Context, crowd: usize) -> bool {
+        if cx.now < self.review_at {
+            return false;
+        }
+        self.review_at = cx.now + timers::REVIEW_INTERVAL;
+        let (before, had_gates) = (self.status, self.gates);
+        self.reading = self.sensor.read(cx.now, &self.radio, crowd, self.reading.is_steady);
+        let own_load = self.look_around(cx);
+        self.choose_spells(cx.now, own_load);
+        let status = self.status;
+        let is_stricter = status.witness.is_some()
+            && (before.witness.is_none()
+                || status.is_relayed && !before.is_relayed
+                || status.long_spells && status.share < before.share
+                || self.gates < had_gates);
+        if is_stricter {
+            let is_own = before.witness.is_none() && status.witness == Some(cx.id)
+                || self.gates == Gates::None && had_gates > Gates::None;
+            let tell_at = cx.between(Duration::ZERO, timers::NEWS_SPREAD);
+            self.news = Some(News { tell_at, tellings_left: TELLINGS, is_own });
+        }
+        true
+    }
+
+    /// Notes any traffic that this station sees itself. Returns the load within its range.
+    fn look_around(&mut self, cx: &Context) -> f64 {
+        let Reading { sent, received, is_steady, is_relayed } = self.reading;
+        let stated = if let OtherTraffic::Load(load) = self.stated { Some(load) } else { None };
+        let load = (sent + self.hosts.load().max(received)).max(stated.unwrap_or(0.0)).min(1.0);
+        if self.is_off() {
+            self.sightings = Sightings::default();
+        } else if is_steady || stated.is_some() {
+            // What shore's own host keeps sending is for the whole fleet.
+            let is_from_shore = cx.id.is_shore() && sent > received / 4.0;
+            self.sightings.witness(cx.now, cx.id, load, is_relayed || is_from_shore || stated.is_some());
+        }
+        self.sightings.keep_the_best(cx.now);
+        load
+    }
+
+    fn choose_spells(&mut self, now: Time, own_load: f64) {
+        let has_gate = now < self.gate_works_until && !self.is_off();
+        let around = has_gate.then(|| self.hosts.least_gates(now));
+        self.gates = match around {
+            None => Gates::None,
+            Some(Gates::None) => Gates::Own,
+            Some(Gates::Own | Gates::AllInRange) => Gates::AllInRange,
+        };
+        let Some(heaviest) = self.sightings.heaviest() else {
+            (self.spells, self.gated_spells) = (None, None);
+            return self.status = YieldStatus { own_load, ..NOT_YIELDING };
+        };
+        let (told, relayed) = (f64::from(heaviest.percent) / 100.0, self.sightings.relayed());
+        let is_crowded = own_load > f64::from(MOST_PERCENT) / 100.0;
+        let (load, witness) = match is_crowded {
+            true => (own_load, self.hosts.busiest().filter(|_| !self.reading.is_steady)),
+            false => (told, relayed.map(|it| it.witness)),
+        };
+        let is_near_long_spells = self.gates == Gates::AllInRange || self.hosts.any_is_among_gates();
+        self.gated_spells = policy::long(&self.radio, told).filter(|_| is_near_long_spells);
+        let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
+        let spells = long.unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some()));
+        self.spells = Some(spells);
+        self.status = YieldStatus {
+            own_load,
+            load,
+            share: spells.share(),
+            witness: witness.or(Some(heaviest.witness)),
+            is_relayed: relayed.is_some(),
+            long_spells: long.is_some(),
+        };
+    }
+
+    /// Whether to send the [word](Self::word) now, in a frame of its own.
+    pub fn has_news(&mut self, cx: &mut Context, crowd: usize) -> bool {
+        let Some(news) = self.news.as_mut().filter(|news| cx.now >= news.tell_at) else { return false };
+        news.tell_at = cx.between(timers::NEWS_SPREAD, 2 * timers::NEWS_SPREAD);
+        news.tellings_left -= 1;
+        let speaks = news.is_own || crowd::speaks(&mut cx.rng, TELLERS, crowd);
+        self.news.take_if(|news| news.tellings_left == 0);
+        speaks
+    }
+}
+
+/// Whether these are a regular hello's messages. Other hellos must stay under the founding key, and carry no word.
+pub(super) fn is_a_greeting(messages: &[Message]) -> bool {
+    messages.iter().any(|it| matches!(it, Message::GradientAdvert(_)))
+}

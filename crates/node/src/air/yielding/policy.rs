@@ -1,0 +1,62 @@
+//! The spells that suit a load. journal/570-room-for-other-traffic.md has the measurements behind each figure.
+//!
+//! A message is lost when a sender that it cannot hear drowns all of its tries. The chance of that hardly depends on the
+//! load, so even the lightest steady traffic gets full rests.
+
+use driftnet_base::{LEAST_SHARE, MAX_DATAGRAM, Radio, Spells};
+
+use super::timers;
+
+/// The share for short spells beside messages that go one hop.
+const BESIDE_ONE_HOP: f64 = 0.6;
+/// The share beside relayed messages, which can be lost at each of many hops.
+const BESIDE_RELAYED: f64 = 0.35;
+/// The most share within a cap's own spells. Two senders that defer to each other then fit in those, so a turn needs no
+/// slow start.
+const WITHIN_A_CAP: f64 = 0.5;
+/// Short rests take at least this share of the time, and so many times the load besides. Hidden hosts also collide with
+/// each other, and retry.
+const SHORT_RESTS: f64 = 0.2;
+const SHORT_RESTS_FOR_LOAD: f64 = 1.5;
+/// Short spells take a whole number of these parts of the air, so that neighbours agree on the period.
+const PARTS: f64 = 20.0;
+/// The same for long rests, which must hold all of the traffic and its last retries.
+const LONG_RESTS: f64 = 0.05;
+const LONG_RESTS_FOR_LOAD: f64 = 2.5;
+
+/// For a station that has a host without a gate within two hops.
+pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool) -> Spells {
+    let (length, most) = match is_relayed {
+        true => (timers::SHORTEST_SPELL, BESIDE_RELAYED),
+        false => (timers::SHORT_SPELL, BESIDE_ONE_HOP),
+    };
+    let left = ((1.0 - SHORT_RESTS - SHORT_RESTS_FOR_LOAD * load) * PARTS).floor() / PARTS;
+    let share = if radio.is_capped() { most.min(WITHIN_A_CAP) } else { most.min(left).max(LEAST_SHARE) };
+    Spells::of_length(length, share, radio.bare_airtime(MAX_DATAGRAM))
+}
+
+/// For a station among gates. There are none under a cap, or if a symbol is too long for them.
+pub(super) fn long(radio: &Radio, load: f64) -> Option<Spells> {
+    let share = 1.0 - LONG_RESTS - LONG_RESTS_FOR_LOAD * load;
+    Spells::gated(timers::LONG_PERIOD, share, radio.bare_airtime(MAX_DATAGRAM)).filter(|_| !radio.is_capped())
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::RadioKind;
+
+    use super::*;
+
+    #[test]
+    fn a_heavier_load_never_gets_less_room_and_no_load_takes_the_floor_away() {
+        for bits_per_second in [100_000, 2_000_000, 50_000_000] {
+            let radio = Radio { kind: RadioKind::Channel, bits_per_second, share: 1.0 };
+            for is_relayed in [false, true] {
+                let share = |percent| short(&radio, f64::from(percent) / 100.0, is_relayed).share();
+                let shares = Vec::from_iter((0..=100).map(share));
+                assert!(shares.is_sorted_by(|a, b| a >= b) && shares[0] < 0.61, "{shares:?}");
+                assert!((shares[100] - LEAST_SHARE).abs() < 0.001);
+            }
+        }
+    }
+}
