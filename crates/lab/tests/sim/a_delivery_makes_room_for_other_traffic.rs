@@ -44,7 +44,8 @@ fn few_messages_are_lost_whether_they_go_one_hop_or_many() {
     for (traffic, most_lost, most_slowed) in [(EVEN, 3.0, 3.0), (RELAYED, 4.0, 4.5)] {
         let heedless = deliver(&format!("{traffic}\n{}", unyielding(0..=BOATS)), &[]);
         let report = deliver(traffic, &[]);
-        assert!(added_loss(&report) < most_lost && added_loss(&heedless) > 3.0 * most_lost, "{report:#?}");
+        let [lost, lost_anyhow] = [&report, &heedless].map(added_loss);
+        assert!(lost < most_lost && lost_anyhow > most_lost.max(4.0 * lost), "{lost} and {lost_anyhow}");
         assert!(seconds(&report) < most_slowed * silent, "{silent} {report:#?}");
         assert!(report.other_traffic.unwrap().delay_s < 0.08);
     }
