@@ -38,4 +38,6 @@ refused every bundle with shore's. We first meant the boat to drop its own as it
 hand it back. So `reunite` asks for a rotation, which voids it for good.
 
 The boat then takes shore's bundles at once, and runs shore's track from its next start, as after any rotation that drops a track. Until then
-the old track keeps its ledger, so that its detector is reverted. `reunite` says so.
+the old track keeps its ledger, so that its detector is reverted. `reunite` says so. A neighbour on shore's own branch can have
+heard of the other track too, which the test showed once in ten runs. Until its restart it does not pass shore's track on. To mend that, a
+running node would have to replace a track whose jobs and commands may be under way, which was not tried.

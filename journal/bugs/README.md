@@ -616,7 +616,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | After a second `reunite`, an import on board is refused, though the boat crosses by radio | fixed | [531](../531-what-was-left-of-a-split.md) |
 | 26. Found since 0.3.0 | `reunite` asks for ever to retire a track's key that only the other copy declared | fixed | [531](../531-what-was-left-of-a-split.md) |
-| 26. Found since 0.3.0 | A boat whose branch founded another track of the same name refuses shore's exports after it has crossed | fixed | [531](../531-what-was-left-of-a-split.md) |
+| 26. Found since 0.3.0 | A boat whose branch founded another track of the same name refuses shore's exports after it has crossed. Left: it, and any neighbour that heard of its track, takes and relays shore's only after a restart | partly fixed | [531](../531-what-was-left-of-a-split.md) |
 | 26. Found since 0.3.0 | A forked copy of `fleet/` overwrites the signer's memory, and a backup then follows the wrong branch | fixed | [531](../531-what-was-left-of-a-split.md) |
 | 26. Found since 0.3.0 | `hold 3s --wait` of 0.3.0 exits with 8 at a newer shore | fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | An old `fleet/` catches up but keeps its old roster. Left: nothing shows that if the only amendments are rotations | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |

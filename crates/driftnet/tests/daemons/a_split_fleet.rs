@@ -165,8 +165,10 @@ fn a_tracks_key_that_only_the_other_copy_knew_needs_no_retiring() {
 
 #[test]
 fn a_boat_whose_branch_founded_another_track_of_that_name_takes_shores() {
-    let mut harbour = split_by(&["revoke brant", "new-track sorter --model model1"]);
+    let mut harbour = split_by(&["revoke brant"]);
+    // Auk would hear of the other track too, and then need a restart of its own.
     harbour.stop("auk", Signal::TERM);
+    harbour.ok("new-track sorter --model model1 --fleet old");
     harbour.ok("import old/sorter.track --config coot/driftnet.toml");
     harbour.ok("revoke brant --fleet fleet");
     harbour.ok("new-track sorter --model model2 --fleet fleet");
