@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, Hold, TrackName, Version};
+use driftnet_release::{BitSet, BoatId, Content, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Counted, EntryId, OwnStage, Position, Runners, Sharing, State, Term};
@@ -11,7 +11,6 @@ use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
     orders::{Named, Picks, Plan, Role, Rollout, TokenHash},
-    view::HeldBack,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +35,16 @@ pub struct Entry {
     pub held_back: Option<Box<HeldBack>>,
     #[serde(skip)]
     pub basis: Basis,
+}
+
+/// The boats that a complete rollout has left on their old version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    pub count: usize,
+    /// The names of the first hundred.
+    pub boats: Vec<String>,
+    /// When they switch, if the version is then found healthy.
+    pub until_unix_s: u64,
 }
 
 /// The part of an entry that only shore needs, which is stored and not shown.
@@ -248,6 +257,22 @@ pub enum Ending {
 }
 
 impl AuditAction {
+    /// What the entry of a signed record says.
+    pub(crate) fn of_record(record: &Content, by: Author) -> Self {
+        match record {
+            Content::Release(_) => Self::Published { by },
+            Content::Stage(stage) if stage.retry > 0 => {
+                Self::Retried { boats: stage.boats.as_ref().map_or(0, BitSet::len) as u32, by }
+            }
+            Content::Stage(stage) => Self::Staged { percent: stage.percent, by },
+            Content::Rollback(_) => Self::RolledBack { by },
+            Content::Amendment(amendment) => Self::Amended { number: amendment.place + 1, by },
+            Content::Declaration(declared) => {
+                Self::Declared { what: declared.declaration.subject.to_string(), by }
+            }
+        }
+    }
+
     /// Whether the entry can undo what a restore does.
     pub(crate) fn can_undo_a_restore(&self) -> bool {
         use AuditAction::*;

@@ -19,7 +19,7 @@ use driftnet_release::{Record, Verified};
 
 pub(crate) use self::state::{Clones, Counted, Exposures, OwnStage, Runners, StandingHold};
 pub use self::{
-    entry::{AuditAction, Author, Basis, Ending, Entry, Heading},
+    entry::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack},
     state::{History, PastRollback, Token},
 };
 pub(crate) use self::{

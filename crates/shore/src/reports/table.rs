@@ -198,12 +198,13 @@ impl ReportTable {
         self.stamp = stamp;
     }
 
-    /// Takes on what the default track's table has been told of shore's lists, which serve every track.
-    pub(crate) fn follow_lists_of(&mut self, main: &Self) {
-        self.boot = main.boot;
-        if let Some(&(stamp, signed_at)) = main.signed.iter().find(|(stamp, _)| *stamp == main.stamp) {
-            self.note_stamp(signed_at, stamp);
+    /// An empty table that dates reports by this one's boot, and by the latest list.
+    pub(crate) fn for_another_track(&self) -> Self {
+        let mut table = Self::new(self.boot);
+        if let Some(&(stamp, signed_at)) = self.signed.iter().find(|(stamp, _)| *stamp == self.stamp) {
+            table.note_stamp(signed_at, stamp);
         }
+        table
     }
 
     /// Ignores a report that is a repeat, or was overtaken on its way.

@@ -1,119 +1,63 @@
-//! [`Shore`] itself: its parts, and the order in which they act on what its node reports. Each module adds one job to it.
+//! [`Shore`] itself: its parts, and the order in which they act. The rules are the parts' own, and these files only join them.
 //!
-//! | Module | Job |
+//! | File | What sets it going |
 //! |---|---|
-//! | `desk` | Takes the operator's orders, and writes all that shore decides to the log. |
-//! | `rollout` | Draws stages, judges them, and takes the step that a verdict calls for. |
-//! | `lists` | Signs the missing-report lists, which also carry holds and requests for logs. |
-//! | `counting` | Counts down the holds and the holdbacks. |
-//! | `alerts` | Finds what needs the operator. |
-//! | `reverts` | Decides which boats may still run a rolled-back version. |
-//! | `proof` | Says whether shore has shown that it lacks nothing that was confirmed. |
-//! | `recovery` | Keeps shore safe after a start, a restore or a rotation, while it may know less than it did. |
-//! | `cluster` | Makes several shores act as one. |
-//! | `signing`, `delivery`, `view` | Use the rollout key, follow a release as it spreads, and gather the operator's view. |
-//! | `tracks` | Has the others attend to each track in turn. |
+//! | `mod` | A call of the driver's, or a notice from the node. |
+//! | `ordering` | An order or a bundle from the operator. |
+//! | `steps` | The time: shore judges the fleet, and takes the steps that are due. |
+//! | `recovering` | A start, a checkpoint, or the second place's answer. |
+//! | `peers` | The backhaul, and the shared log. |
+//! | `writing` | Any decision, which goes into the log. |
+//! | `view` | A question from the operator. |
 
-mod alerts;
-mod cluster;
-mod counting;
-mod delivery;
-mod desk;
-mod lists;
-mod proof;
-mod recovery;
-mod reverts;
-mod rollout;
-mod signing;
-mod summaries;
-mod tracks;
+mod ordering;
+mod peers;
+mod recovering;
+mod steps;
 mod view;
+mod writing;
+
+use std::collections::BTreeSet;
 
 use driftnet_base::Time;
-use driftnet_node::{Node, Notice, Output, Outputs, Settings};
-use driftnet_release::{BoatId, Report, SplitReport, TrackName, Verified};
+use driftnet_node::{Node, Notice, Output, Settings};
+use driftnet_release::{BoatId, Report, Signature, Stage, TrackName};
 use driftnet_store::Contents;
 
-use self::{
-    alerts::Troubles,
-    cluster::Cluster,
-    counting::Counting,
-    desk::Desk,
-    lists::{HoldNumbers, Logs, MissingLists, Questions},
-    recovery::Recovery,
-    rollout::Judging,
-    tracks::OtherTracks,
-};
-pub use self::{
-    cluster::Patience,
-    desk::Listed,
-    recovery::{Bookmark, notes_of_restore},
-};
 use crate::{
-    backhaul::Backhaul,
-    delivery::Tracker,
-    keys::{Credentials, OutsideKey},
-    log::{LocalLog, Revision, State, Volumes},
-    reports::{Answers, ReportTable, SecondShore},
-    timers::DISK_TIMEOUT,
-    view::Event,
+    alerts::FleetTroubles,
+    cluster::Cluster,
+    context::{Context, TrackFacts},
+    desk::Desk,
+    instructions::{BoatLogs, Holds},
+    keys::{Credentials, SigningRequest},
+    lists::MissingLists,
+    log::{LocalLog, Volumes},
+    proof::Proof,
+    recovery::Recovery,
+    rollout,
+    signing::Signing,
+    tracks::Tracks,
+    view::{BoatLog, Event},
 };
 
 pub struct Shore {
-    pub(crate) node: Node,
-    out: Outputs<Event>,
-    credentials: Credentials,
-    now: Time,
-    started: Time,
-    clock: WallClock,
-    /// Since when something has always been on its way to the disk.
-    saving_since: Option<Time>,
-
-    // What outlasts a restart: the log, and the state that it adds up to at `revision`.
-    log: LocalLog,
+    cx: Context,
     volumes: Volumes,
-    state: State,
-    revision: Revision,
-    counting: Counting,
 
     // Each part below is rebuilt after a start.
-    answers: Answers,
-    backhaul: Backhaul,
-    cluster: Option<Cluster>,
+    tracks: Tracks,
     desk: Desk,
-    outside_key: Option<OutsideKey>,
+    signing: Signing,
+    /// `None` at a shore that stands alone.
+    cluster: Option<Cluster>,
     recovery: Recovery,
-    troubles: Troubles,
-    tracker: Option<Tracker>,
-    second_shore: SecondShore,
-    missing_lists: MissingLists,
-    hold_numbers: HoldNumbers,
-    logs: Logs,
-    questions: Questions,
-    reports: ReportTable,
-    judging: Judging,
+    lists: MissingLists,
+    holds: Holds,
+    boat_logs: BoatLogs,
+    fleet_troubles: FleetTroubles,
+    /// When shore next judges the fleet.
     look_at: Time,
-    summary_due_since: Option<Time>,
-    /// The last boat that was heard of and that the roster lacked.
-    stranger: Option<BoatId>,
-    /// The last word of a station on another branch of the amendments, and when it came.
-    split: Option<(Time, Verified<SplitReport>)>,
-
-    /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
-    track: TrackName,
-    other_tracks: OtherTracks,
-}
-
-/// One moment, on the node's clock and on the wall's.
-struct WallClock {
-    now: Time,
-    unix_s: u64,
-}
-
-impl WallClock {
-    pub fn unix_s(&self, now: Time) -> u64 {
-        self.unix_s + (now - self.now).as_secs()
-    }
 }
 
 impl Shore {
@@ -129,180 +73,173 @@ impl Shore {
         let volumes = Volumes::new(settings.retention.audit_volumes.get());
         let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
         let second_is_blank = contents.second_is_blank;
-        let counting = Counting::resume(now, contents.countdowns.as_deref());
-        let mut node = Node::new(settings, contents, now);
-        if cluster.is_some() {
-            node.hold_submissions();
-        }
+        let cx = Context::new(settings, credentials, contents, log, now, unix_s);
         let mut shore = Self {
-            reports: ReportTable::new(node.boot()),
-            second_shore: SecondShore::new(node.boot(), cluster.is_none()),
-            missing_lists: MissingLists::new(now),
-            hold_numbers: HoldNumbers::default(),
-            counting,
-            logs: Logs::default(),
-            summary_due_since: None,
-            questions: Questions::new(now, node.boot()),
-            node,
-            out: Outputs::default(),
-            credentials,
-            now,
-            started: now,
-            clock: WallClock { now, unix_s },
-            saving_since: None,
-            log,
             volumes,
-            state: State::default(),
-            revision: Revision::default(),
-            answers: Answers::default(),
-            backhaul: Backhaul::default(),
-            cluster,
+            tracks: Tracks::new(cx.node.boot(), cx.node.ledgers()),
             desk: Desk::default(),
-            outside_key: None,
+            signing: Signing::default(),
+            cluster,
             recovery,
-            troubles: Troubles::default(),
-            tracker: None,
-            judging: Judging::new(now, unix_s),
+            lists: MissingLists::new(now, cx.node.boot()),
+            holds: Holds::default(),
+            boat_logs: BoatLogs::default(),
+            fleet_troubles: FleetTroubles::default(),
             look_at: now,
-            stranger: None,
-            split: None,
-            track: TrackName::DEFAULT,
-            other_tracks: OtherTracks::new(),
+            cx,
         };
-        shore.state.follow(&shore.log, &mut shore.revision);
-        shore.note_holds_found();
+        shore.holds.note_found(&shore.cx);
         if second_is_blank {
-            shore.on_each_track(Self::handle_blank_second);
+            shore.handle_blank_second();
         }
         shore
     }
 
+    pub(crate) fn context(&self) -> &Context {
+        &self.cx
+    }
+
+    /// Each notice is acted on before the node has moved on, even if the outputs were not polled.
+    pub(crate) fn node_mut(&mut self) -> &mut Node {
+        self.listen();
+        &mut self.cx.node
+    }
+
+    pub(crate) fn proof(&self) -> Proof<'_> {
+        Proof { cx: &self.cx, cluster: self.cluster.as_ref(), recovery: &self.recovery }
+    }
+
+    fn facts(&self, track: TrackName) -> TrackFacts<'_> {
+        self.tracks[track].facts(&self.cx)
+    }
+
+    /// Call before a track is named that the node may only just have heard of.
+    pub(crate) fn follow_tracks(&mut self) {
+        self.tracks.follow(self.cx.node.ledgers());
+    }
+
     pub(crate) fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
-        self.clock = WallClock { now, unix_s };
+        self.cx.set_wall_clock(now, unix_s);
     }
 
     pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
         self.listen();
-        let mut output = self.out.pop()?;
+        let mut output = self.cx.out.pop()?;
         if let Output::Submitted { ticket, .. } = &mut output {
-            self.desk.callers.remove(ticket);
-            self.desk.new_releases.remove(ticket);
-            *ticket = self.desk.answer_as.remove(ticket).unwrap_or(*ticket);
+            *ticket = self.desk.close(*ticket);
         }
         Some(output)
     }
 
+    pub(crate) fn poll_signing_request(&mut self) -> Option<SigningRequest> {
+        self.signing.poll_request()
+    }
+
+    pub(crate) fn handle_signature(
+        &mut self,
+        now: Time,
+        asked: SigningRequest,
+        answer: Result<Signature, String>,
+    ) {
+        self.listen();
+        self.cx.now = now;
+        self.signing.handle_answer(&mut self.cx, asked, answer);
+        self.desk.queue.handle_signer_answered(now);
+        self.serve_at_once();
+        self.cx.node.review_now(now);
+    }
+
+    pub(crate) fn poll_boat_log(&mut self) -> Option<BoatLog> {
+        self.boat_logs.poll()
+    }
+
+    pub(crate) fn handle_boat_log_saved(&mut self, boat: BoatId, is_saved: bool) {
+        self.boat_logs.handle_saved(boat, is_saved);
+    }
+
+    pub(crate) fn merge_file_list(&mut self, track: TrackName, lines: BTreeSet<String>) -> BTreeSet<String> {
+        self.desk.merge_file_list(&self.cx, track, lines)
+    }
+
+    /// Acts on what came of the last call, and then moves shore and its node on to this time.
+    fn move_on_to(&mut self, now: Time) {
+        self.listen();
+        self.cx.node.set_time(now);
+        self.cx.now = now;
+    }
+
     /// Queues the node's outputs, and acts on each notice in its place among them.
-    pub(crate) fn listen(&mut self) {
-        self.now = self.node.now();
+    fn listen(&mut self) {
+        self.cx.now = self.cx.node.now();
         self.compare_with_checkpoint();
         loop {
-            while let Some(notice) = self.node.poll_notice() {
+            while let Some(notice) = self.cx.node.poll_notice() {
+                self.follow_tracks();
                 self.handle_notice(notice);
             }
-            match self.node.poll_output() {
-                None => return,
-                Some(Output::Submitted { ticket, result: Ok(()) }) if self.cluster.is_some() => {
-                    self.confirm_once_shared(ticket, None);
+            match (self.cx.node.poll_output(), &mut self.cluster) {
+                (None, _) => return,
+                (Some(Output::Submitted { ticket, result: Ok(()) }), Some(cluster)) => {
+                    cluster.confirm_once_shared(self.cx.now, ticket, None);
                 }
-                Some(output) => self.out.push(output.map_event(Event::Node)),
+                (Some(output), _) => self.cx.out.push(output.map_event(Event::Node)),
             }
         }
     }
 
     fn handle_notice(&mut self, notice: Notice) {
-        self.backhaul.handle_notice(self.now, &notice);
-        let ledger = self.node.ledger();
+        let now = self.cx.now;
+        self.cx.backhaul.handle_notice(now, &notice);
         match notice {
             Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
             Notice::Held(ticket) => self.enqueue(ticket, TrackName::DEFAULT, None),
-            Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
-            Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
-                let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
-                    self.note_stranger(&bytes);
-                    self.note_split(&bytes);
-                    return self.handle_log_piece(&bytes);
-                };
-                self.answers.note(&report);
-                let (track, boat) = (report.track, report.boat);
-                self.on_track(track, |shore| shore.reports.enter(shore.now, report));
-                self.on_track(track, |shore| shore.note_first_word(boat));
-            }
-            Notice::Saving(records, ticket) => self.annotate(records, ticket),
-            Notice::StageSaved(stage) => self.on_track(stage.track, |shore| shore.announce_cohort(&stage)),
+            Notice::Saving(records, ticket) => match (&mut self.cluster, ticket) {
+                (Some(cluster), None) => cluster.await_entries(now, records),
+                _ => self.annotate(records, ticket),
+            },
+            Notice::Report(bytes) | Notice::ForwardedReport(bytes) => self.handle_report(&bytes),
+            Notice::StageSaved(stage) => self.handle_stage_saved(&stage),
             Notice::InForce(note) => self.handle_committed(&note),
-            Notice::CountdownsSaved => self.counting.is_saving = false,
+            Notice::CountdownsSaved => self.cx.counting.handle_saved(),
             Notice::Archived(result) => self.handle_archived(result),
-            Notice::VolumesListed(Ok(names)) => self.ask_for_other_volumes(names),
-            Notice::VolumesListed(Err(error)) => self.out.disk_error(&error),
-            Notice::VolumeRead(file) => self.send_volume(file),
+            Notice::VolumesListed(Ok(names)) => {
+                peers::several(&mut self.cluster).ask_for_other_volumes(&mut self.cx, &self.volumes, names);
+            }
+            Notice::VolumesListed(Err(error)) => self.cx.out.disk_error(&error),
+            Notice::VolumeRead(file) => peers::several(&mut self.cluster).send_volume(&mut self.cx, file),
             Notice::SecondAnswered { found, was_read, was_blank } => {
-                self.handle_second_answered(&found, was_read, was_blank);
+                self.recovery.handle_second_answered(&mut self.cx, &found, was_read);
+                if was_blank {
+                    self.handle_blank_second();
+                }
             }
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.review_recovery(has_neighbours, in_doubt);
-                self.review_signer();
-                self.review_summaries();
+                self.signing.review(&self.cx);
+                self.signing.review_summaries(&mut self.cx);
                 self.review_peers();
                 self.review();
             }
         }
     }
 
-    /// Shore takes one step at a time, and only when all that it did before has taken effect. But a disk that hangs holds
-    /// up neither judging nor a rollback.
-    fn review(&mut self) {
-        if !self.node.is_saving() {
-            self.tidy_log();
-        }
-        self.saving_since = self.node.is_saving().then(|| self.saving_since.unwrap_or(self.now));
-        match self.saving_since {
-            None => self.take_a_step(),
-            Some(since) if self.now - since >= DISK_TIMEOUT => {
-                if self.watch_if_due() {
-                    self.on_each_track(Self::log_alerts);
-                }
-                self.recall_the_sick();
-                self.refuse_overdue_orders();
-            }
-            Some(_) => {}
-        }
+    /// Word of a split, and the pieces of a boat's log, travel as reports too.
+    fn handle_report(&mut self, bytes: &[u8]) {
+        let cx = &self.cx;
+        let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
+            self.fleet_troubles.note_stranger(cx, bytes);
+            self.fleet_troubles.note_split(cx, bytes);
+            return self.boat_logs.handle_piece(cx, bytes);
+        };
+        self.lists.note_report(&report);
+        let (track, boat) = (&mut self.tracks[report.track], report.boat);
+        track.reports.enter(cx.now, report);
+        self.holds.note_first_word(track.facts(cx), boat);
     }
 
-    fn take_a_step(&mut self) {
-        if self.is_in_charge()
-            && (self.rejoin_if_forked()
-                || self.on_any_track(Self::repeat_rollback)
-                || self.on_any_track(Self::send_committed_stage)
-                || self.on_any_track(Self::log_withdrawals)
-                || self.on_any_track(Self::pause_unknown_holdback)
-                || self.on_any_track(Self::repeat_voided_stage)
-                || self.sign_next_order())
-        {
-            return;
-        }
-        let has_watched = self.watch_if_due();
-        if has_watched {
-            self.log_catching_up();
-            self.note_arrived_logs();
-            self.on_each_track(|shore| {
-                shore.log_lost_rollbacks();
-                shore.follow_delivery();
-                shore.watch_for_lost_bytes();
-                shore.log_boats_without_fallback();
-                shore.log_heirs();
-                shore.log_alerts();
-            });
-        }
-        if !self.recall_the_sick() && self.may_steer() {
-            // Any later entry would void a stage that is still on its way to the disk.
-            let is_busy = self.on_any_track(|shore| {
-                shore.steer();
-                shore.node.is_saving() || !shore.may_steer()
-            });
-            if has_watched && !is_busy {
-                self.give_a_hold_again();
-            }
-        }
+    fn handle_stage_saved(&mut self, stage: &Stage) {
+        let took_in = rollout::announce_cohort(&mut self.cx, stage);
+        // A start announces the stages on the disk again, and those are in the log already.
+        self.conclude(stage.track, took_in.filter(|_| self.recovery.has_met_a_boat()));
     }
 }

@@ -2,44 +2,52 @@
 
 use driftnet_base::Time;
 use driftnet_release::{
-    BoatId, Report, Score, Version,
+    BoatId, Report, Score, TrackName, Version,
     verdict::{Clock, Metric},
 };
 
 use super::Shore;
 use crate::{
+    alerts::{self, Causes},
+    cluster::Cluster,
+    context::{Context, TrackFacts},
+    findings::Alert,
     log::History,
     orders::Watch,
+    reverts::Forbidden,
+    rollout,
     view::{BoatView, FleetView, HoldOrder, TrialView},
 };
 
 impl Shore {
-    pub(crate) fn view(&self, now: Time) -> FleetView {
-        let ledger = self.node.ledger_of(self.track);
+    pub(crate) fn view(&self, name: TrackName, now: Time) -> FleetView {
+        let (cx, own) = (&self.cx, &self.tracks[name]);
+        let (track, judging) = (own.facts(cx), &own.judging);
+        let ledger = track.ledger;
         let on_trial = ledger.on_trial();
         let first_stage =
             on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
-        let lost = self.judging.lost();
-        let fallen = &self.judging.fallen() - &lost;
-        let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
-        let (forbidden, trust) = (self.forbidden(), ledger.trust());
-        let enrolled = self.credentials.roster.ever_enrolled(trust);
-        let (revoked, fleet): (Vec<_>, Vec<_>) = enrolled
-            .map(|it| (it, self.reverts_of(it.id, &forbidden)))
-            .partition(|(it, _)| trust.is_revoked(it.id));
+        let lost = judging.lost();
+        let fallen = &judging.fallen() - &lost;
+        let (holds, awaited_logs) =
+            (self.holds.shown(track, self.is_in_charge()), self.boat_logs.awaited(cx));
+        let (forbidden, trust) = (Forbidden::on(track), ledger.trust());
+        let enrolled = cx.credentials.roster.ever_enrolled(trust);
+        let (revoked, fleet): (Vec<_>, Vec<_>) =
+            enrolled.map(|it| (it, forbidden.reverts_of(it.id))).partition(|(it, _)| trust.is_revoked(it.id));
         let revoked = revoked.into_iter().filter(|(_, reverts)| reverts.are_owed());
         let shown = fleet
             .into_iter()
-            .filter(|(it, reverts)| trust.is_run_by(self.track, it.id) || reverts.are_owed());
+            .filter(|(it, reverts)| trust.is_run_by(track.name, it.id) || reverts.are_owed());
         let boats = shown.map(|(member, reverts)| {
-            let (id, reports) = (member.id, &self.reports);
-            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id));
+            let (id, reports) = (member.id, track.reports);
+            let (silence, no_fallback) = (reports.silence(id, now), alerts::no_fallback(track, id));
             let hold_order = holds.get(&id).map(|&(order, _)| order);
             BoatView {
                 id,
                 name: member.name.clone(),
                 labels: ledger.trust().labels_of(id).into_iter().cloned().collect(),
-                is_off_track: !trust.is_run_by(self.track, id),
+                is_off_track: !trust.is_run_by(track.name, id),
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
                 report: reports.report(id).map(|it| as_shown(it, hold_order)),
                 heard_s_ago: reports.age(id, now).map(|age| age.as_secs()),
@@ -47,7 +55,7 @@ impl Shore {
                 last_ran: reports.last_ran(id).map(|it| (it.state, (now - it.written_by).as_secs())),
                 rolled_back_stages: reverts.exposed_to,
                 has_left: reverts.has_left,
-                quiet_s: silence.unwrap_or(now - self.started).as_secs(),
+                quiet_s: silence.unwrap_or(now - cx.started).as_secs(),
                 is_lost: lost.contains(&id),
                 unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
                 baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
@@ -63,56 +71,75 @@ impl Shore {
             percent: stage.percent,
             labels: stage.selection(),
             watch: Watch::of(&stage.plan),
-            finding: self.judging.trial(stage).map(|trial| trial.finding.clone()),
+            finding: judging.trial(stage).map(|trial| trial.finding.clone()),
             excluded: stage.excluded.iter().map(BoatId).collect(),
             held_back: stage.plan.lots.held.iter().map(BoatId).collect(),
-            held_for_s: self.hold_back_left_s(stage),
-            paused: self.state.track(self.track).steering.is_paused(stage.version),
+            held_for_s: cx.counting.hold_back_left_s(cx.now, stage),
+            paused: track.state.steering.is_paused(stage.version),
         });
         FleetView {
-            track: self.track,
-            recovered: self.recovery.has_met_a_boat && self.awaited_witnesses().is_none(),
-            no_boat_knows_last_order: !self.are_orders_at_sea(),
-            unix_s: self.clock.unix_s(now),
-            restored: self.is_behind(),
-            may_be_old: self.may_be_old_unasked(now),
-            alerts: self.alerts(now),
-            rollout: self.rollout(),
+            track: track.name,
+            recovered: self.recovery.has_met_a_boat() && self.proof().awaited_witnesses().is_none(),
+            no_boat_knows_last_order: !self.recovery.are_orders_at_sea(cx),
+            unix_s: cx.unix_s(now),
+            restored: self.recovery.is_behind(track),
+            may_be_old: self.proof().may_be_old_unasked(now),
+            alerts: self.alerts(name, now),
+            rollout: rollout::under_way(track),
             trial,
-            delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
+            delivery: own.delivery().cloned(),
             boats: boats.collect(),
             revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
-            shores: self.shores(now),
-            gateways: self.gateways(),
-            history: self.history(),
-            unlogged_rollbacks: self.unlogged_rollbacks(),
-            audit: self.log.entries().iter().filter(|entry| entry.bears_on(self.track)).cloned().collect(),
+            shores: self.cluster.as_ref().map_or_else(Vec::new, |it| it.shores(cx, &self.signing, name, now)),
+            gateways: gateways(cx),
+            history: history(track),
+            unlogged_rollbacks: unlogged_rollbacks(track, self.cluster.as_ref()),
+            audit: cx.log.entries().iter().filter(|entry| entry.bears_on(track.name)).cloned().collect(),
         }
     }
 
-    /// A signed stage comes by radio too, so a shore that is cut off can know of a wider one than its log does.
-    fn history(&self) -> History {
-        let (ledger, mut history) = (self.node.ledger_of(self.track), self.state.track(self.track).history());
-        for rollback in &mut history.rollbacks {
-            let release = ledger.release(rollback.entry.version).filter(|it| ledger.is_rolled_back(it));
-            rollback.reached = release.map_or(0.0, |it| ledger.staged_percent(it)).max(rollback.reached);
-        }
-        history
-    }
-
-    fn unlogged_rollbacks(&self) -> Vec<Version> {
-        let (ledger, logged) = (self.node.ledger_of(self.track), &self.state.track(self.track).releases);
-        let is_unlogged = |&version: &Version| match logged.of(version) {
-            Some(facts) => !facts.is_rolled_back,
-            // The log has either yet to hear of the release, or forgotten it.
-            None => {
-                !logged.have_crowded_out(version)
-                    && self.rollback_of(version).is_some_and(|record| self.is_unshared(record))
-            }
+    pub(super) fn alerts(&self, name: TrackName, now: Time) -> Vec<Alert> {
+        let track = &self.tracks[name];
+        let causes = Causes {
+            judging: &track.judging,
+            fleet: &self.fleet_troubles,
+            signing: &self.signing,
+            proof: self.proof(),
         };
-        let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
-        rolled_back.map(|it| it.version).filter(is_unlogged).collect()
+        track.troubles.alerts(track.facts(&self.cx), causes, now)
     }
+}
+
+/// A signed stage comes by radio too, so a shore that is cut off can know of a wider one than its log does.
+fn history(track: TrackFacts) -> History {
+    let (ledger, mut history) = (track.ledger, track.state.history());
+    for rollback in &mut history.rollbacks {
+        let release = ledger.release(rollback.entry.version).filter(|it| ledger.is_rolled_back(it));
+        rollback.reached = release.map_or(0.0, |it| ledger.staged_percent(it)).max(rollback.reached);
+    }
+    history
+}
+
+fn unlogged_rollbacks(track: TrackFacts, cluster: Option<&Cluster>) -> Vec<Version> {
+    let (ledger, logged) = (track.ledger, &track.state.releases);
+    let is_unlogged = |&version: &Version| match logged.of(version) {
+        Some(facts) => !facts.is_rolled_back,
+        // The log has either yet to hear of the release, or forgotten it.
+        None => {
+            !logged.have_crowded_out(version)
+                && track
+                    .rollback_of(version)
+                    .is_some_and(|record| cluster.is_some_and(|it| it.is_unshared(record)))
+        }
+    };
+    let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
+    rolled_back.map(|it| it.version).filter(is_unlogged).collect()
+}
+
+/// The names of the boats that are connected to this shore by the backhaul.
+fn gateways(cx: &Context) -> Vec<String> {
+    let member = |id| cx.credentials.roster.member(cx.trust(), id);
+    cx.backhaul.peers().filter_map(member).map(|boat| boat.name.clone()).collect()
 }
 
 fn as_shown(report: &Report, order: Option<HoldOrder>) -> Report {

@@ -3,7 +3,7 @@
 mod boat;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{Deref, DerefMut},
 };
 
@@ -15,11 +15,13 @@ use driftnet_store::Contents;
 use self::boat::Boat;
 use crate::{
     backhaul,
+    cluster::Patience,
     findings::Unproven,
     keys::{Credentials, SigningRequest},
     log::Token,
     orders::{Caller, Order, Refusal, TokenHash},
-    shore::{Bookmark, Patience, Shore},
+    recovery::Bookmark,
+    shore::Shore,
     view::{BoatLog, Event, FleetView},
 };
 
@@ -92,7 +94,7 @@ impl Station {
     /// The view, which is marked unless it is proven to have all that was confirmed before `asked_at`.
     pub fn answer(&mut self, now: Time, asked_at: Time, track: TrackName) -> Option<FleetView> {
         let Self::Shore(shore) = self else { return None };
-        Some(FleetView { may_be_old: shore.may_be_old(asked_at), ..self.fleet_on(now, track)? })
+        Some(FleetView { may_be_old: shore.proof().may_be_old(asked_at), ..self.fleet_on(now, track)? })
     }
 
     /// Takes an order for the default track, which [`Output::Submitted`] answers. A boat refuses every order.
@@ -133,17 +135,17 @@ impl Station {
 
     /// The API's tokens that are not known to be revoked. Only shore has them.
     pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
-        if let Self::Shore(shore) = self { Some(shore.tokens()) } else { None }
+        if let Self::Shore(shore) = self { Some(&shore.context().state.tokens.valid) } else { None }
     }
 
     /// Whether any token may be accepted. One of several shores must first have read their log.
     pub fn takes_tokens(&self) -> bool {
-        matches!(self, Self::Shore(shore) if shore.knows_of_revocations())
+        matches!(self, Self::Shore(shore) if shore.proof().knows_of_revocations())
     }
 
     /// Why a token may only view, if that is so. The station itself holds back the token's orders and bundles meanwhile.
     pub fn awaited_witnesses(&self) -> Option<Unproven> {
-        if let Self::Shore(shore) = self { shore.awaited_witnesses() } else { None }
+        if let Self::Shore(shore) = self { shore.proof().awaited_witnesses() } else { None }
     }
 
     /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.
@@ -182,16 +184,19 @@ impl Station {
 
     /// All that shore knows of the default track. A boat has no such view.
     pub fn fleet(&self, now: Time) -> Option<FleetView> {
-        if let Self::Shore(shore) = self { Some(shore.view(now)) } else { None }
+        if let Self::Shore(shore) = self { Some(shore.view(TrackName::DEFAULT, now)) } else { None }
     }
 
     /// All that shore knows of a track, which must be among the node's ledgers.
     pub fn fleet_on(&mut self, now: Time, track: TrackName) -> Option<FleetView> {
-        if let Self::Shore(shore) = self {
-            Some(shore.on_track(track, |shore| shore.view(now)))
-        } else {
-            None
-        }
+        let Self::Shore(shore) = self else { return None };
+        shore.follow_tracks();
+        Some(shore.view(track, now))
+    }
+
+    /// Takes all the lines that publishers have listed here, and returns them with those that the track's log has.
+    pub fn merge_file_list(&mut self, track: TrackName, lines: BTreeSet<String>) -> BTreeSet<String> {
+        if let Self::Shore(shore) = self { shore.merge_file_list(track, lines) } else { lines }
     }
 }
 
@@ -201,7 +206,7 @@ impl Deref for Station {
     fn deref(&self) -> &Node {
         match self {
             Self::Boat(boat) => &boat.node,
-            Self::Shore(shore) => &shore.node,
+            Self::Shore(shore) => &shore.context().node,
         }
     }
 }
@@ -210,11 +215,7 @@ impl DerefMut for Station {
     fn deref_mut(&mut self) -> &mut Node {
         match self {
             Self::Boat(boat) => &mut boat.node,
-            Self::Shore(shore) => {
-                // Each notice is acted on before the node has moved on, even if the outputs were not polled.
-                shore.listen();
-                &mut shore.node
-            }
+            Self::Shore(shore) => shore.node_mut(),
         }
     }
 }

@@ -8,7 +8,7 @@ use super::ShoreView;
 use crate::{
     delivery::Delivery,
     findings::{Alert, Finding, Unproven},
-    log::{Entry, History},
+    log::{Entry, HeldBack, History},
     orders::{Addressees, Rollout, Watch},
     timers::LATELY,
 };
@@ -121,16 +121,6 @@ pub struct TrialView {
     /// Whether the version is paused, which it can be after its rollout. Its held-back boats then wait for `resume` too.
     #[serde(default)]
     pub paused: bool,
-}
-
-/// The boats that a complete rollout has left on their old version.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HeldBack {
-    pub count: usize,
-    /// The names of the first hundred.
-    pub boats: Vec<String>,
-    /// When they switch, if the version is then found healthy.
-    pub until_unix_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,6 @@ mod shores;
 
 pub use self::{
     event::{BoatLog, Event},
-    fleet::{BoatView, FleetView, HeldBack, HoldOrder, HoldView, TrialView},
+    fleet::{BoatView, FleetView, HoldOrder, HoldView, TrialView},
     shores::ShoreView,
 };

@@ -1,0 +1,47 @@
+//! Making and revoking the API's tokens.
+//!
+//! A revocation only takes rights away. So, like a rollback, it waits for neither a disk nor a majority.
+
+use crate::{
+    log::{AuditAction, State},
+    orders::{Refusal, Role, TokenHash},
+};
+
+const MOST_TOKENS: usize = 100;
+const LONGEST_NAME: usize = 48;
+
+pub(super) fn confirm(state: &State) -> Result<AuditAction, Refusal> {
+    let hashes = state.tokens.suspended();
+    if hashes.is_empty() {
+        return Err(Refusal::NoSuspendedToken);
+    }
+    Ok(AuditAction::TokensConfirmed { hashes })
+}
+
+pub(super) fn make(state: &State, name: String, role: Role, hash: TokenHash) -> Result<AuditAction, Refusal> {
+    let valid = &state.tokens.valid;
+    if !is_name(&name) {
+        return Err(Refusal::BadTokenName { longest: LONGEST_NAME });
+    }
+    if valid.values().any(|token| token.name == name) {
+        return Err(Refusal::TokenExists(name));
+    }
+    if valid.len() >= MOST_TOKENS {
+        return Err(Refusal::TooManyTokens(MOST_TOKENS));
+    }
+    Ok(AuditAction::TokenMade { name, role, hash })
+}
+
+pub(super) fn revoke(state: &State, name: String) -> Result<AuditAction, Refusal> {
+    let hashes = state.tokens.named(&name);
+    if hashes.is_empty() {
+        return Err(Refusal::NoSuchToken(name));
+    }
+    Ok(AuditAction::TokenRevoked { name, hashes })
+}
+
+fn is_name(name: &str) -> bool {
+    name.len() <= LONGEST_NAME
+        && name.starts_with(char::is_alphanumeric)
+        && name.chars().all(|it| it.is_alphanumeric() || "-_.@".contains(it))
+}

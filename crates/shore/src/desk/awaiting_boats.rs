@@ -1,0 +1,119 @@
+//! What waits for the boats' answers after a start: every order that a token gives, and every new release.
+//!
+//! An old copy of shore knows a revoked token as a valid one, and its next number may be taken. Each of these waits a minute
+//! at most, and is then refused. But a rollback is kept for as long as shore runs, and needs only one answer.
+
+use driftnet_base::Time;
+use driftnet_node::{BundlePart, Output, Ticket, Unconfirmed};
+use driftnet_release::{Content, TrackName};
+
+use super::Desk;
+use crate::{
+    context::Context,
+    findings::Unproven,
+    orders::{Caller, Order, Refusal},
+    timers::{KEPT_ROLLBACK_ANSWER_DELAY, WITNESS_TIMEOUT},
+};
+
+/// The most rollbacks that are kept after their callers have been answered.
+const MOST_KEPT: usize = 64;
+
+pub(crate) struct Waiting {
+    pub ticket: Ticket,
+    since: Time,
+    pub request: Request,
+    /// Its caller has been told that it is kept, and nobody waits for `ticket`.
+    is_kept: bool,
+}
+
+pub(crate) enum Request {
+    /// The order has its place in the queue, where a pause can overtake it.
+    Queued,
+    Rollback(TrackName, Order),
+    Bundle(BundlePart),
+}
+
+impl Request {
+    pub fn is_a_rollback(&self) -> bool {
+        match self {
+            Self::Queued => false,
+            Self::Rollback(..) => true,
+            Self::Bundle(BundlePart { records, .. }) => {
+                !records.is_empty() && records.iter().all(|it| matches!(it.content, Content::Rollback(_)))
+            }
+        }
+    }
+}
+
+impl Desk {
+    /// Has an order wait for the boats. Its caller is noted already.
+    pub fn hold_back_order(&mut self, cx: &Context, ticket: Ticket, track: TrackName, order: Order) {
+        let request = if let Order::Abort(_) = order {
+            Request::Rollback(track, order)
+        } else {
+            self.queue.push(cx.now, cx.unix_s(cx.now), ticket, track, Some(order));
+            self.queue.get(ticket).awaits_boats = true;
+            Request::Queued
+        };
+        self.awaiting_boats.push(Waiting { ticket, since: cx.now, request, is_kept: false });
+    }
+
+    pub fn hold_back_bundle(&mut self, cx: &mut Context, part: BundlePart, who: Caller) -> Ticket {
+        let ticket = self.take(cx, Some(who));
+        self.awaiting_boats.push(Waiting {
+            ticket,
+            since: cx.now,
+            request: Request::Bundle(part),
+            is_kept: false,
+        });
+        ticket
+    }
+
+    /// Each must then be let in, or [go on waiting](Self::go_on_waiting).
+    pub fn take_waiting(&mut self) -> Vec<Waiting> {
+        std::mem::take(&mut self.awaiting_boats)
+    }
+
+    /// Has the request wait on for this reason, unless it has waited too long.
+    pub fn go_on_waiting(&mut self, cx: &mut Context, waiting: Waiting, why: Unproven) {
+        let waited = cx.now - waiting.since;
+        let has_room = self.awaiting_boats.iter().filter(|it| it.is_kept).count() < MOST_KEPT;
+        if waiting.request.is_a_rollback()
+            && !waiting.is_kept
+            && has_room
+            && waited >= KEPT_ROLLBACK_ANSWER_DELAY
+        {
+            self.keep(cx, waiting, why.to_string());
+        } else if !waiting.is_kept && waited >= WITNESS_TIMEOUT {
+            self.refuse(cx, waiting.ticket, &Refusal::Unproven(why));
+        } else {
+            self.awaiting_boats.push(waiting);
+        }
+    }
+
+    /// Answers the caller, and goes on under a new ticket.
+    fn keep(&mut self, cx: &mut Context, waiting: Waiting, why: String) {
+        let ticket = self.take(cx, self.caller(waiting.ticket).cloned());
+        cx.out.push(Output::Submitted { ticket: waiting.ticket, result: Err(Unconfirmed::Kept(why)) });
+        self.awaiting_boats.push(Waiting { ticket, is_kept: true, ..waiting });
+    }
+
+    /// For [`Request::Queued`].
+    pub fn let_in_order(&mut self, now: Time, ticket: Ticket) {
+        let pending = self.queue.get(ticket);
+        (pending.awaits_boats, pending.since) = (false, now);
+    }
+
+    /// For [`Request::Bundle`], which is then [submitted](Self::submit).
+    pub fn let_in_bundle(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        part: BundlePart,
+        proof: Result<(), Refusal>,
+    ) {
+        let who = self.callers.remove(&ticket).expect("a bundle comes with its caller");
+        let own = self.submit(cx, part, who, proof);
+        self.answer_as.insert(own, ticket);
+    }
+}

@@ -1,0 +1,120 @@
+//! The orders that shore has taken and is not done with, and who waits for each. Nothing here outlasts a restart.
+//!
+//! - `queue`: the orders, and what each waits for.
+//! - `awaiting_boats`: what is held back until boats have answered after a start.
+//! - `saving`: what is on its way from the log to the disk and the air.
+//! - `introduced`: the files that publishers list before they upload.
+
+mod awaiting_boats;
+mod introduced;
+mod queue;
+mod saving;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use driftnet_node::{BundlePart, Ticket};
+
+pub use self::introduced::Listed;
+pub(crate) use self::{
+    awaiting_boats::Request,
+    queue::{Pending, Queue},
+};
+use crate::{
+    context::Context,
+    orders::{Caller, Order, Refusal},
+};
+
+#[derive(Default)]
+pub(crate) struct Desk {
+    pub queue: Queue,
+    /// Who is waiting for the answer to each ticket.
+    callers: BTreeMap<Ticket, Caller>,
+    /// The tickets under which a new release was handed in.
+    new_releases: BTreeSet<Ticket>,
+    awaiting_boats: Vec<awaiting_boats::Waiting>,
+    /// For each bundle that has waited there: the node's ticket, and the one that its caller was given.
+    answer_as: BTreeMap<Ticket, Ticket>,
+    /// The last stage of shore's own that this run has taken from the state to send.
+    stage_sent: Option<Bytes>,
+    /// Whether the ledger may still lack a stage that no order can overtake any more.
+    is_saving_a_stage: bool,
+    /// How many entries in a row were made while the disk took no writes.
+    unsaved: u32,
+    /// The files that publishers have listed at this shore.
+    listed: BTreeSet<String>,
+}
+
+impl Desk {
+    /// Gives an order its ticket.
+    pub fn take(&mut self, cx: &mut Context, who: Option<Caller>) -> Ticket {
+        let ticket = cx.node.ticket();
+        self.callers.extend(who.map(|who| (ticket, who)));
+        ticket
+    }
+
+    /// Hands a bundle to the node. `proof` is whether shore may take a new release.
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        part: BundlePart,
+        who: Caller,
+        proof: Result<(), Refusal>,
+    ) -> Ticket {
+        let is_new_release = is_new_release(cx, &part);
+        // One of several shores decides once it has read their log.
+        if let (true, Err(refusal)) = (is_new_release && cx.stands_alone(), proof) {
+            return cx.node.refuse(refusal.to_string());
+        }
+        let ticket = cx.node.submit(cx.now, part);
+        self.callers.insert(ticket, who);
+        self.new_releases.extend(is_new_release.then_some(ticket));
+        ticket
+    }
+
+    /// Call as a ticket's answer leaves shore. Returns the ticket that its caller was given.
+    pub fn close(&mut self, ticket: Ticket) -> Ticket {
+        self.callers.remove(&ticket);
+        self.new_releases.remove(&ticket);
+        self.answer_as.remove(&ticket).unwrap_or(ticket)
+    }
+
+    pub fn refuse(&mut self, cx: &mut Context, ticket: Ticket, refusal: &Refusal) {
+        self.queue.remove(ticket);
+        cx.out.answer(ticket, Err(refusal.to_string()));
+    }
+
+    pub fn caller(&self, ticket: Ticket) -> Option<&Caller> {
+        self.callers.get(&ticket)
+    }
+
+    /// Refuses an order whose token was revoked while the order waited, at this shore or another.
+    pub fn check_caller(&self, cx: &Context, ticket: Ticket) -> Result<(), Refusal> {
+        match self.caller(ticket).and_then(|caller| caller.token.as_ref()) {
+            Some(hash) if !cx.state.tokens.valid.contains_key(hash) => Err(Refusal::TokenRevoked),
+            Some(hash) if cx.state.tokens.valid[hash].is_suspended => Err(Refusal::TokenSuspended),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a queued order may be carried out only by a shore that has shown that it is current.
+    pub fn needs_proof(&mut self, ticket: Ticket) -> bool {
+        self.queue.get(ticket).signs_a_stage() || self.new_releases.contains(&ticket)
+    }
+
+    /// A rollout's labels and picks must be checked against every stage that is signed.
+    pub fn awaits_its_turn(&self, pending: &Pending) -> bool {
+        pending.is_stage() || self.is_saving_a_stage && matches!(pending.order, Some(Order::Begin(..)))
+    }
+
+    /// The orders that a lone shore takes one at a time, oldest first.
+    pub fn in_line(&self, cx: &Context) -> impl Iterator<Item = &Pending> {
+        let stands_alone = cx.stands_alone();
+        self.queue.ready().filter(move |it| stands_alone && self.awaits_its_turn(it))
+    }
+}
+
+/// An export brings its manifests ahead of its deltas, so a shore that is behind can still catch up by one.
+pub(crate) fn is_new_release(cx: &Context, part: &BundlePart) -> bool {
+    !part.chunks.is_empty() && part.records.iter().any(|it| cx.node.ledgers().record(it.id.into()).is_none())
+}

@@ -1,0 +1,19 @@
+mod audience;
+mod case;
+mod cohort;
+mod recalls;
+mod retry;
+mod settings;
+mod steering;
+mod trials;
+mod voided_stages;
+
+pub(crate) use self::{
+    audience::audience,
+    cohort::{announce_cohort, draw_stage},
+    retry::stage_to_retry,
+    settings::{picks_to_note, settings_after, under_way},
+    steering::{Move, step_after},
+    trials::Judging,
+    voided_stages::own_stage,
+};

@@ -1,0 +1,95 @@
+//! A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. So shore signs
+//! again each voided stage that its own log shows it signed, if the release stands.
+//!
+//! A stage that shore only heard, or was handed, may be a thief's, and never counts. Nor does one from before
+//! `revoke shore`, since the thief of one shore could write in the log of all.
+
+use driftnet_base::Time;
+use driftnet_release::{Content, Record, RecordId, Release, Stage, Version};
+
+use super::Judging;
+use crate::{
+    context::{Context, TrackFacts},
+    findings::Alert,
+    log::OwnStage,
+    timers::STAGE_RETRY_INTERVAL,
+};
+
+impl Judging {
+    /// The voided stage to sign again next, with the name of its record. Call only once shore has met a boat.
+    pub fn stage_to_repeat(&mut self, track: TrackFacts) -> Option<(RecordId, Stage)> {
+        self.repeats.retain(|_, until| track.cx.now < *until);
+        let due = voided_stages(track).find(|(_, stage)| self.may_repeat(track, stage.version));
+        due.filter(|(id, _)| !self.repeats.contains_key(id))
+    }
+
+    pub fn note_repeated(&mut self, now: Time, voided: RecordId) {
+        self.repeats.insert(voided, now + STAGE_RETRY_INTERVAL);
+    }
+
+    /// The alert about a voided stage that shore is not about to sign again.
+    pub fn voided_stage(&self, track: TrackFacts, has_met_a_boat: bool) -> Option<Alert> {
+        let voided = Vec::from_iter(voided_stages(track).map(|(_, stage)| stage.version));
+        let waiting = voided
+            .iter()
+            .copied()
+            .filter(|&version| !(has_met_a_boat && self.may_repeat(track, version)))
+            .max();
+        waiting
+            .or_else(|| narrowed(track).filter(|version| !voided.contains(version)))
+            .map(Alert::StageVoided)
+    }
+
+    /// Whoever has paused a version wants no more boats to get it.
+    fn may_repeat(&self, track: TrackFacts, version: Version) -> bool {
+        !track.cx.lacks_rollout_key()
+            && !track.state.steering.is_paused(version)
+            && self.check_not_sick(track, version).is_ok()
+    }
+}
+
+/// Oldest first.
+fn voided_stages(track: TrackFacts) -> impl Iterator<Item = (RecordId, Stage)> {
+    let ledger = track.ledger;
+    let is_missed = move |own: &&OwnStage| {
+        own.epoch < ledger.trust().epoch()
+            && ledger.record(own.id.into()).is_none()
+            && ledger.live_release(own.version).is_ok_and(|release| release.id() == own.release)
+            && own.shore == track.cx.node.station_key().public()
+    };
+    let missed = track.state.own_stages.iter().filter(is_missed);
+    missed.filter_map(|own| Some((own.id, ledger.trust().voided(&own.record)?)))
+}
+
+/// The newest version whose stages are narrower than the operator had them here. The log lacks the record of a stage
+/// that was imported, or that version 0.3.0 signed.
+fn narrowed(track: TrackFacts) -> Option<Version> {
+    let ledger = track.ledger;
+    let on_trial = ledger.on_trial().map(|(release, _)| release.version);
+    let state = track.state;
+    let is_narrowed = |release: &&Release| {
+        let facts = state.releases.of(release.version);
+        release.epoch < ledger.trust().epoch()
+            && facts.is_some_and(|it| it.staged_here_before_amendment > ledger.staged_percent(release))
+    };
+    let mut newest =
+        ledger.live().take_while(|it| Some(it.version) >= on_trial && ledger.is_recent(it.version));
+    newest.find(is_narrowed).map(|release| release.version)
+}
+
+/// What the log must keep of a record that shore has just signed.
+pub(crate) fn own_stage(cx: &Context, record: &Record) -> Option<Box<OwnStage>> {
+    let Content::Stage(stage @ Stage { retry: 0, .. }) = &record.content else { return None };
+    let (release, signed_at) = (stage.release, stage.plan.signed_at);
+    let mut earlier = cx.state.track(stage.track).own_stages.iter();
+    Some(Box::new(OwnStage {
+        id: record.id,
+        version: stage.version,
+        release,
+        epoch: stage.epoch,
+        signed_at,
+        shore: cx.node.station_key().public(),
+        is_repeat: earlier.any(|it| (it.release, it.signed_at) == (release, signed_at)),
+        record: record.bytes.clone(),
+    }))
+}
