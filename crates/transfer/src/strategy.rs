@@ -88,6 +88,7 @@ pub enum Input<'a> {
 pub struct Context<'a> {
     pub now: Time,
     pub id: BoatId,
+    /// Its share is the config's fixed cap. See [`limited`](Self::limited) for the share that varies.
     pub radio: Radio,
     /// The spells that a schedule's sender must keep to, while there is other traffic.
     pub spells: Option<Spells>,
@@ -104,6 +105,16 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// The radio, with the current [limit](Air::limit) as its share.
+    pub fn limited(&self) -> Radio {
+        Radio { share: self.air.limit().min(self.radio.share), ..self.radio }
+    }
+
+    /// The world for a sender that treats the current limit just as it would a cap.
+    pub(crate) fn within_limit(&mut self) -> Context<'_> {
+        Context { radio: self.limited(), air: self.air, rng: self.rng, counters: self.counters, ..*self }
+    }
+
     /// Sends one message at once, to every boat in range.
     pub fn broadcast(&mut self, message: &impl Protocol) {
         self.air.send(Class::Control, None, vec![Payload::new(message)]);
@@ -155,8 +166,16 @@ pub trait Air {
     /// When a symbol may next be sent without running into a control slot, or into the air left to a rollback.
     fn clear_at(&self) -> Time;
 
-    /// When a cap next has room for a pulled symbol, after all that this station has sent and heard.
+    /// When the [limit](Self::limit) next has room for a delivery outside a schedule, after all that this station has heard,
+    /// and on a channel has sent. A liar can put that off for ever, so no wait for it may be unbounded.
     fn room_at(&self) -> Time;
+
+    /// The share of the radio's time that deliveries may take just now: the least of the cap, the room that is left for
+    /// other traffic, and any operator's order.
+    fn limit(&self) -> f64;
+
+    /// Lowers the limit to this share, for the sake of other traffic, until the next call. A share of 1 leaves no room.
+    fn leave_room(&mut self, share: f64);
 
     /// A moment in the next control slot that is open to all, or now if there is none.
     fn next_slot(&mut self) -> Time;

@@ -11,7 +11,7 @@ use driftnet_base::{
 use driftnet_release::{Symbol, Verified};
 
 use super::{
-    airtime::{Airtime, Charge},
+    account::{Account, Charge, Kind},
     budget::{Budget, LastFrame},
     census::Census,
     paced::Paced,
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     context::Context,
-    wire::{self, Message, Unsealed},
+    wire::{self, Body, Frame, Message, Unsealed},
 };
 
 /// Bytes in a usual offer, advert or inventory.
@@ -38,7 +38,7 @@ pub(crate) struct Egress {
     crowd: usize,
     pub census: Option<Census>,
     budgets: [Budget; CLASSES],
-    airtime: Airtime,
+    account: Account,
     /// The frames that are ready for the radio, most urgent first.
     frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
     /// When the latest unbroken run of symbols, sent or heard, began and ended.
@@ -65,7 +65,7 @@ impl Egress {
             crowd: 0,
             census,
             budgets: Class::ALL.map(|class| Budget::new(class.share().savings)),
-            airtime: Airtime::new(radio),
+            account: Account::new(radio),
             frames: VecDeque::new(),
             symbols: None,
             slots: None,
@@ -114,14 +114,10 @@ impl Egress {
             cx.prover.prove(now, self.number, &mut self.rng, messages.to_mut(), self.slots.is_some());
         }
         let datagram = cx.sealer.messages(&messages);
-        self.airtime.written(now, self.charge(datagram.datagram_size(), false));
-        if to.is_none()
-            && self.airtime.is_metered()
-            && !self.goes_at_once(now, class, datagram.datagram_size())
-        {
+        if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {
             self.paced.add(class, datagram);
         } else {
-            self.transmit(now, class, to, datagram);
+            self.transmit(now, class, Kind::Talk, to, datagram);
         }
     }
 
@@ -136,15 +132,13 @@ impl Egress {
         let now = cx.now;
         self.saw_symbol(now);
         let datagram = cx.sealer.symbol(chunk, symbol, is_floor);
-        self.airtime.written(now, self.charge(datagram.datagram_size(), true));
-        self.transmit(now, Class::Control, to, datagram);
-        self.airtime.bound_the_backlog(now);
+        self.transmit(now, Class::Control, kind_of_symbol(is_floor), to, datagram);
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
     pub fn clear_the_way(&mut self, now: Time) {
         self.paced.allow_haste();
-        self.airtime.reserve(now);
+        self.account.reserve(now);
         if self.radio.kind == RadioKind::Channel {
             self.quiet_until = now + timers::QUIET_PERIOD;
         }
@@ -152,9 +146,9 @@ impl Egress {
 
     /// Call when a frame for one neighbour had to go to all, at so many `addresses`. A cap must hold all the same.
     pub fn went_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
-        if self.radio.is_capped() {
+        if self.limit() < 1.0 {
             let extra = self.copies(None).max(addresses as u32) - 1;
-            self.airtime.queued(now, len, extra);
+            self.account.sent(now, self.charge(len, Kind::Talk), extra);
         }
     }
 
@@ -169,14 +163,14 @@ impl Egress {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.paced.deadline().max(self.airtime.room_for_talk_at())
+        self.paced.deadline().max(self.room_for_talk_at())
     }
 
     pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
-        if now >= self.airtime.room_for_talk_at()
+        if now >= self.room_for_talk_at()
             && let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours)
         {
-            self.transmit(now, Class::Background, Some(to), datagram);
+            self.transmit(now, Class::Background, Kind::Talk, Some(to), datagram);
         }
     }
 
@@ -186,8 +180,8 @@ impl Egress {
         class == Class::Hello || class.is_urgent() && self.paced.hastens(now, class, airtime)
     }
 
-    fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {
-        self.airtime.queued(now, datagram.datagram_size(), self.copies(to));
+    fn transmit(&mut self, now: Time, class: Class, kind: Kind, to: Option<BoatId>, datagram: Unsealed) {
+        self.account.sent(now, self.charge(datagram.datagram_size(), kind), self.copies(to));
         let place = self.frames.partition_point(|&(other, ..)| other <= class);
         self.frames.insert(place, (class, to.filter(|_| self.radio.kind == RadioKind::Links), datagram));
     }
@@ -197,20 +191,52 @@ impl Egress {
     }
 }
 
-/// The sum of all traffic, under a cap.
+fn kind_of_symbol(is_floor: bool) -> Kind {
+    if is_floor { Kind::FloorSymbol } else { Kind::Symbol }
+}
+
+/// The radio's [account](super::account).
 impl Egress {
-    /// Charges the radio's [airtime](super::airtime). Call for each frame that is heard.
-    pub fn heard(&mut self, now: Time, len: usize, is_symbol: bool) {
-        self.airtime.heard(now, self.charge(len, is_symbol));
+    /// Call for each frame that is heard.
+    pub fn heard(&mut self, now: Time, frame: &Frame) {
+        let kind =
+            if let Body::Symbol(..) = frame.body { kind_of_symbol(frame.is_floor) } else { Kind::Talk };
+        self.account.heard(now, self.charge(frame.body.datagram_size(), kind));
     }
 
-    fn charge(&self, len: usize, is_symbol: bool) -> Charge {
-        Charge { len, is_symbol, has_schedule: self.slots.is_some() }
+    fn charge(&self, len: usize, kind: Kind) -> Charge {
+        Charge { len, kind, has_schedule: self.slots.is_some() }
     }
 
-    /// When the radio next has room for a pulled symbol.
-    pub fn room_for_a_pull_at(&self, now: Time) -> Time {
-        self.airtime.room_for_a_pull_at(now)
+    /// The share of the radio's time that deliveries may take just now.
+    pub fn limit(&self) -> f64 {
+        self.account.limit()
+    }
+
+    /// Keeps deliveries to this share, for the sake of other traffic. A share of 1 leaves it no room.
+    pub fn leave_room(&mut self, share: f64) {
+        self.account.change_limit(|limit| limit.room = share);
+    }
+
+    /// Keeps deliveries to the share that an operator has ordered, or with `None` ends that order.
+    pub fn obey(&mut self, share: Option<f64>) {
+        self.account.change_limit(|limit| limit.order = share);
+    }
+
+    /// When the account next has room for a delivery.
+    pub fn room_at(&self, now: Time) -> Time {
+        self.account.room_for_a_delivery_at(now)
+    }
+
+    /// On links a station alone fills its radio's sending side, so under a cap its talk waits for its own column.
+    fn is_metered(&self) -> bool {
+        self.radio.kind == RadioKind::Links && self.radio.is_capped()
+    }
+
+    /// When that column lets talk go on, whatever its classes have saved up.
+    fn room_for_talk_at(&self) -> Time {
+        let ahead = self.idle_at().0.saturating_sub(timers::MAX_AHEAD_OF_CAP.as_micros() as u64);
+        Time(if self.is_metered() { ahead } else { 0 })
     }
 
     /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
@@ -229,10 +255,10 @@ impl Egress {
     /// When such a frame should ask again, unless there is room for it now. On links nobody overhears how full a
     /// neighbour's radio is, so no room is counted on.
     pub(super) fn put_off(&mut self, now: Time, class: Class) -> Option<Time> {
-        match self.airtime.is_metered() {
+        match self.is_metered() {
             true => Some(Time::NEVER),
             false => {
-                (now < self.airtime.in_credit_at()).then(|| self.spread(self.airtime.in_credit_at(), class))
+                (now < self.account.in_credit_at()).then(|| self.spread(self.account.in_credit_at(), class))
             }
         }
     }
@@ -325,7 +351,7 @@ impl Egress {
         let spaced = last.map_or(now, |sent| sent.at + self.spacing(now));
         let census = self.census.filter(|_| class.waits_for_a_census());
         let spaced = census.map_or(spaced, |census| spaced.max(census.ends_at));
-        if class.is_urgent() { spaced } else { spaced.max(self.airtime.room_for_talk_at()) }
+        if class.is_urgent() { spaced } else { spaced.max(self.room_for_talk_at()) }
     }
 
     /// The time in which the class earns a frame of so many bytes.
@@ -377,7 +403,7 @@ impl Egress {
     /// When the radio's queue, which nobody can see, should be empty. Symbols wait for it, so that a rollback never
     /// waits behind them.
     pub fn idle_at(&self) -> Time {
-        self.airtime.idle_at()
+        self.account.own_paid_at()
     }
 
     /// When a symbol may next be sent without running into a control slot, or into a rollback's quiet period.

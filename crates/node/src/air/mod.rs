@@ -2,19 +2,19 @@
 //!
 //! - `interface`: all that a station keeps for one radio. `interfaces` is all of them together.
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
-//! - `airtime`: every frame is charged to it. Its `account` is the sum of all traffic, which a cap on a channel bounds.
+//! - `account`: every frame is charged to it, at a price that the `limit` sets.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 //! - `yielding`: how much room to leave for other traffic.
 
 mod account;
-mod airtime;
 mod budget;
 mod census;
 mod egress;
 mod interface;
 mod interfaces;
+mod limit;
 mod paced;
 mod shares;
 mod timers;

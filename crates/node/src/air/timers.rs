@@ -11,9 +11,6 @@ pub(super) const SWEEP_INTERVAL: Duration = seconds(15);
 
 // The egress.
 
-/// The longest that a radio's queue is believed to last, however many copies of each broadcast made-up names seem to
-/// call for.
-pub(super) const MAX_BACKLOG: Duration = seconds(30);
 /// Under a cap on links, talk runs at most this far ahead of the cap's pace. The cap's headroom allows for twice as
 /// much.
 pub(super) const MAX_AHEAD_OF_CAP: Duration = millis(1500);
@@ -35,8 +32,17 @@ pub(super) const MAX_BUSY: Duration = seconds(1800);
 pub(super) const QUIET_PERIOD: Duration = seconds(3);
 /// A pool that is this far in debt is charged no further, so that it recovers soon after a liar stops.
 pub(super) const MAX_POOL_DEBT: Duration = seconds(30);
-/// How long the radio's account can save up: a fifth of the span that a cap is judged by.
-pub(super) const ACCOUNT_SAVINGS: Duration = seconds(2);
+
+// The account.
+
+/// The most that a station's own frames can owe, however many copies of each broadcast made-up names seem to call for.
+pub(super) const MAX_OWN_DEBT: Duration = seconds(30);
+/// How long a channel's shared column can save up: a fifth of the span that a cap is judged by.
+pub(super) const CHANNEL_SAVINGS: Duration = seconds(2);
+/// On links, a boat delays its receipts once it has been sent too much for this long.
+pub(super) const LINKS_SAVINGS: Duration = millis(500);
+/// It counts no more debt than two delayed receipts can repay.
+pub(super) const MAX_DEBT_ON_LINKS: Duration = millis(1800);
 
 // Paced broadcasts.
 

@@ -178,7 +178,15 @@ impl Air for Sender<'_> {
     }
 
     fn room_at(&self) -> Time {
-        self.egress.room_for_a_pull_at(self.cx.now)
+        self.egress.room_at(self.cx.now)
+    }
+
+    fn limit(&self) -> f64 {
+        self.egress.limit()
+    }
+
+    fn leave_room(&mut self, share: f64) {
+        self.egress.leave_room(share);
     }
 
     fn clear_at(&self) -> Time {

@@ -43,7 +43,7 @@ impl Node {
         self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
         self.interfaces[place].heard_at = Some(now);
-        self.interfaces[place].egress.heard(now, len, is_symbol);
+        self.interfaces[place].egress.heard(now, frame);
         self.tell_strategy(place, Input::Frame { from, len, is_symbol });
         match &frame.body {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
@@ -68,6 +68,12 @@ impl Node {
     pub fn note_sent_to_everyone(&mut self, now: Time, radio: RadioNumber, len: usize, addresses: usize) {
         let place = self.place_of(radio);
         self.interfaces[place].egress.went_to_everyone(now, len, addresses);
+    }
+
+    /// Keeps deliveries on every radio to a share of the air that an operator has ordered, or with `None` ends that order.
+    /// A share of 1 leaves other traffic no room, and no share lifts `radio.share`.
+    pub fn limit_deliveries(&mut self, share: Option<f64>) {
+        self.interfaces.iter_mut().for_each(|interface| interface.egress.obey(share));
     }
 
     pub(super) fn place_of(&self, radio: RadioNumber) -> usize {

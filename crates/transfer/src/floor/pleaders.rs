@@ -43,7 +43,7 @@ impl Pleaders {
         plea: &Plea,
         may_serve: impl Fn(StreamId) -> bool,
     ) {
-        self.0.retain(|it| cx.now - it.heard_at < cx.radio.stretched(timers::PLEA_LIFETIME));
+        self.0.retain(|it| cx.now - it.heard_at < cx.limited().stretched(timers::PLEA_LIFETIME));
         let known = self.0.take(|it| it.boat == boat);
         if known.is_none() && !plea.can_be_met(cx.chunks) && plea.provider != Some(cx.id) {
             return;
@@ -58,7 +58,7 @@ impl Pleaders {
             && cx.now >= pleader.next_lot_at
             && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream))
         {
-            pleader.next_lot_at = cx.now + cx.radio.stretched(timers::PLEA_INTERVAL) / 2;
+            pleader.next_lot_at = cx.now + cx.limited().stretched(timers::PLEA_INTERVAL) / 2;
             // Made-up names lengthen the odds, but there is only one shore.
             if crowd::speaks(cx.rng, f64::from(pleader.unanswered).exp2(), cx.neighbours.crowd())
                 || cx.id.is_shore()
@@ -130,7 +130,7 @@ impl Pleader {
     }
 
     fn is_pleading(&self, cx: &Context) -> bool {
-        cx.now - self.heard_at < cx.radio.stretched(timers::PLEA_LIFETIME)
+        cx.now - self.heard_at < cx.limited().stretched(timers::PLEA_LIFETIME)
     }
 
     fn reset_offers(&mut self) {

@@ -91,7 +91,7 @@ impl Pleading {
     }
 
     pub fn review(&mut self, cx: &mut Context) {
-        let (now, radio) = (cx.now, cx.radio);
+        let (now, radio) = (cx.now, cx.limited());
         let hops = Some(cx.neighbours.hops()).filter(|&hops| hops < UNREACHABLE).unwrap_or(0);
         self.hungers.retain(|stream, _| cx.chunks.wanted().contains(stream));
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
@@ -177,7 +177,7 @@ impl Pleading {
         let speakers = self
             .speakers
             .iter()
-            .filter(|&&(_, at)| cx.now - at < cx.radio.stretched(timers::SPEAKER_TIMEOUT));
+            .filter(|&&(_, at)| cx.now - at < cx.limited().stretched(timers::SPEAKER_TIMEOUT));
         let silence = (timers::SILENCE_PER_BOAT * cx.neighbours.crowd() as u32).min(timers::MAX_SILENCE);
         speakers.count() < SPEAKERS
             || cx.rng.f64() < timers::PLEA_INTERVAL.div_duration_f64(silence.max(timers::SPEAKER_TIMEOUT))
@@ -222,7 +222,7 @@ impl Hunger {
 
 impl NextPlea {
     fn new(cx: &mut Context) -> Self {
-        let every = cx.radio.stretched(timers::PLEA_INTERVAL);
+        let every = cx.limited().stretched(timers::PLEA_INTERVAL);
         Self { at: cx.between(every / 2, every * 3 / 2), is_in_a_slot: false }
     }
 }

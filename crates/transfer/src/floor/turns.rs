@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Radio, Time, TokenBucket};
 
 use super::{stretched, timers};
-use crate::{Context, SymbolId};
+use crate::{Context, SymbolId, giving_way::GivingWay};
 
 /// The symbols that are sent for each one that is needed.
 const MARGIN: f64 = 1.4;
@@ -18,6 +18,8 @@ const PARTS: u32 = 4;
 const RESTS: u32 = 3;
 /// A turn that was held up may skip this many such pauses.
 const PAUSES_MADE_UP: u32 = 20;
+/// While the account has no room, a symbol is put off by up to this many more. With any more, a turn would not be evident.
+const MAX_PUT_OFF: u8 = SLOWEST_TURN as u8 - 1;
 /// Others' symbols may be a liar's. So they put a turn off by at most so many periods, or up to twice that by lot.
 const MAX_WAIT_PERIODS: u32 = 2;
 /// The share is charged for at most this many of others' symbols at a time.
@@ -60,6 +62,7 @@ struct FloorTurn {
     sent: u32,
     may_give_way: bool,
     pace: TokenBucket,
+    giving_way: GivingWay,
     due: Time,
     send_at: Time,
 }
@@ -78,9 +81,9 @@ impl Turns {
 
     /// Call for each of the floor's symbols that is heard.
     pub fn hear_symbol(&mut self, cx: &mut Context, from: BoatId) {
-        let (now, step) = (cx.now, gap(&cx.radio) * SLOWEST_TURN);
-        if self.share.ready_at() < now + cost(&cx.radio) * MAX_DEBT_SYMBOLS {
-            self.share.overdraw(now, cost(&cx.radio));
+        let (now, step) = (cx.now, gap(&cx.limited()) * SLOWEST_TURN);
+        if self.share.ready_at() < now + cost(&cx.limited()) * MAX_DEBT_SYMBOLS {
+            self.share.overdraw(now, cost(&cx.limited()));
         }
         if self.others_turn.ready_at() < now + step * REMEMBERED_SYMBOLS {
             self.others_turn.overdraw(now, step);
@@ -107,7 +110,7 @@ impl Turns {
     pub fn poll(&mut self, cx: &mut Context, next: impl FnOnce(&Context) -> Option<ChunkId>) {
         if matches!(self.state, State::Waiting { .. }) && cx.now >= self.deadline() {
             let is_overdue = cx.now >= self.overdue_at;
-            if is_overdue || self.free_at() <= cx.now + gap(&cx.radio) * SLOWEST_TURN * EVIDENT_SYMBOLS {
+            if is_overdue || self.free_at() <= cx.now + gap(&cx.limited()) * SLOWEST_TURN * EVIDENT_SYMBOLS {
                 let turn = next(cx).and_then(|chunk| FloorTurn::new(cx, chunk, !is_overdue));
                 self.state = turn.map_or(State::Idle, State::Sending);
             } else {
@@ -122,7 +125,7 @@ impl Turns {
     }
 
     fn draw_lot(&mut self, cx: &mut Context) {
-        let gap = gap(&cx.radio);
+        let gap = gap(&cx.limited());
         self.state = State::Waiting { until: self.free_at().max(cx.now).between(cx.rng, gap, gap * SPREAD) };
     }
 
@@ -137,6 +140,10 @@ impl Turns {
             if turn.send_at > cx.now {
                 return;
             }
+            if turn.giving_way.puts_off(cx, MAX_PUT_OFF) {
+                turn.pause(cx, Duration::ZERO, 1);
+                continue;
+            }
             // If no symbol is ready, `poll` is called once it is.
             turn.send_at = Time::NEVER;
             let frames =
@@ -145,9 +152,7 @@ impl Turns {
                 return;
             }
             let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
-            // The pause is random, or two hidden senders that collided would go on colliding.
-            turn.pace.overdraw(cx.now, airtime + (pause(&cx.radio) * frames).mul_f64(0.5 + cx.rng.f64()));
-            turn.due = turn.pace.ready_at().max(cx.now);
+            turn.pause(cx, airtime, frames);
             turn.next = (turn.next + 1) % code.length;
             turn.sent = sent + 1;
             self.holds_the_radio_until =
@@ -157,8 +162,8 @@ impl Turns {
 
     /// The rest is at random, for the sake of hidden senders, and long enough for other holders to draw first.
     fn end_turn(&mut self, cx: &mut Context, chunk: ChunkId, sent: u32) {
-        let rest = ((cost(&cx.radio) - gap(&cx.radio)) * sent).mul_f64(0.5 + cx.rng.f64());
-        self.share.overdraw(cx.now, rest + gap(&cx.radio) * SLOWEST_TURN * REMEMBERED_SYMBOLS);
+        let rest = ((cost(&cx.limited()) - gap(&cx.limited())) * sent).mul_f64(0.5 + cx.rng.f64());
+        self.share.overdraw(cx.now, rest + gap(&cx.limited()) * SLOWEST_TURN * REMEMBERED_SYMBOLS);
         self.wait(cx, chunk);
     }
 }
@@ -167,21 +172,36 @@ impl FloorTurn {
     fn new(cx: &mut Context, chunk: ChunkId, may_give_way: bool) -> Option<Self> {
         note!(cx, "floor", "", stream = chunk.stream.0, chunk = chunk.number);
         let pace = TokenBucket::new(
-            (pause(&cx.radio) * PAUSES_MADE_UP).clamp(timers::QUEUE_LEAD, timers::MAX_CATCH_UP),
+            (pause(&cx.limited()) * PAUSES_MADE_UP).clamp(timers::QUEUE_LEAD, timers::MAX_CATCH_UP),
         );
         let next = cx.rng.u16(..cx.chunks.code(chunk)?.length);
-        Some(Self { chunk, next, sent: 0, may_give_way, pace, due: cx.now, send_at: cx.now })
+        Some(Self {
+            chunk,
+            next,
+            sent: 0,
+            may_give_way,
+            pace,
+            giving_way: GivingWay::default(),
+            due: cx.now,
+            send_at: cx.now,
+        })
+    }
+
+    /// The pauses are random, or two hidden senders that collided would go on colliding.
+    fn pause(&mut self, cx: &mut Context, airtime: Duration, pauses: u32) {
+        self.pace.overdraw(cx.now, airtime + (pause(&cx.limited()) * pauses).mul_f64(0.5 + cx.rng.f64()));
+        self.due = self.pace.ready_at().max(cx.now);
     }
 }
 
 /// The time in which the floor earns one turn of the chunk.
 pub(super) fn period(cx: &Context, chunk: ChunkId) -> Duration {
-    cost(&cx.radio) * symbols(cx, chunk)
+    cost(&cx.limited()) * symbols(cx, chunk)
 }
 
 /// How long a boat must have named a holder, to be served by it.
 pub(super) fn first_wait(cx: &Context, period: Duration) -> Duration {
-    period.max(stretched(&cx.radio, timers::STRATEGY_GRACE))
+    period.max(stretched(&cx.limited(), timers::STRATEGY_GRACE))
 }
 
 /// How many symbols one turn has.

@@ -66,6 +66,14 @@ impl Air for Sparing<'_> {
         self.air.room_at()
     }
 
+    fn limit(&self) -> f64 {
+        self.air.limit()
+    }
+
+    fn leave_room(&mut self, share: f64) {
+        self.air.leave_room(share);
+    }
+
     fn clear_at(&self) -> Time {
         self.air.clear_at()
     }

@@ -21,12 +21,12 @@ pub use self::{
     config::Config,
     messages::{Advert, Ask, Message},
 };
-use crate::{Class, Context, Input, Strategy, Stream, SymbolId};
+use crate::{Class, Context, Input, Strategy, Stream, SymbolId, giving_way::GivingWay};
 
 /// The share of the time in which a neighbourhood may send answers. Asks could otherwise keep it sending for ever, and
 /// no plea from behind it would be heard.
 const MAX_BUSY_SHARE: f64 = 0.75;
-/// While a cap has no room, a symbol is put off by up to this many rests. There is a limit since a liar can use up the room.
+/// While the account has no room, a symbol is put off by up to this many rests.
 const MAX_PUT_OFF: u8 = 7;
 /// Under a cap, an answer is not over until it has been silent for this many of its usual rests.
 const RESTS_AWAITED: u32 = 2;
@@ -45,8 +45,7 @@ pub(crate) struct Pull {
     adverts: Adverts,
     /// No symbol goes before this.
     rests_until: Time,
-    /// How often the next symbol has been put off.
-    put_off: u8,
+    giving_way: GivingWay,
     air_for_answers: TokenBucket,
     askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
     /// How many chunks are held and wanted, and when that last changed.
@@ -131,7 +130,7 @@ impl Pull {
             config,
             adverts: Adverts::new(&config),
             rests_until: Time::default(),
-            put_off: 0,
+            giving_way: GivingWay::default(),
             air_for_answers: TokenBucket::new(timers::BUSY_PAUSE),
             askers: Recent::default(),
             counts: (0, 0),
@@ -145,6 +144,7 @@ impl Pull {
 
     /// Takes note of the input. Returns an ask that deserves an [`answer`](Self::answer) from some boat, and its sender.
     pub fn observe(&mut self, cx: &mut Context, input: Input, shared: Coexistence) -> Option<(BoatId, Ask)> {
+        let cx = &mut cx.within_limit();
         match input {
             Input::Frame { from, is_symbol: false, .. } if from != cx.id && !cx.neighbours.contains(from) => {
                 self.adverts.meet(cx);
@@ -210,6 +210,7 @@ impl Pull {
     }
 
     pub fn poll_beside(&mut self, cx: &mut Context, shared: Coexistence) {
+        let cx = &mut cx.within_limit();
         self.adverts.poll(cx, shared, self.answer.is_some());
         self.ask(cx);
         self.send_symbols(cx, shared);
@@ -336,8 +337,7 @@ impl Pull {
             if answer.send_at > cx.now {
                 return;
             }
-            if cx.now < cx.air.room_at() && self.put_off < MAX_PUT_OFF {
-                self.put_off += 1;
+            if self.giving_way.puts_off(cx, MAX_PUT_OFF) {
                 self.rest(cx, shared);
                 continue;
             }
@@ -349,7 +349,6 @@ impl Pull {
             answer.next = (answer.next + 1) % code.length;
             answer.left -= 1;
             self.count_symbol(cx);
-            self.put_off = 0;
             self.rest(cx, shared);
         }
     }

@@ -174,6 +174,7 @@ pub(crate) struct Sent(pub Vec<Payload>, pub SymbolAir);
 pub(crate) struct SymbolAir {
     pub sent: u32,
     pub room_at: Time,
+    pub limit: Option<f64>,
     pub clear_at: Time,
 }
 
@@ -197,6 +198,14 @@ impl Air for Sent {
 
     fn room_at(&self) -> Time {
         self.1.room_at
+    }
+
+    fn limit(&self) -> f64 {
+        self.1.limit.unwrap_or(1.0)
+    }
+
+    fn leave_room(&mut self, share: f64) {
+        self.1.limit = Some(share);
     }
 
     fn clear_at(&self) -> Time {

@@ -4,7 +4,7 @@
 //! refused for long. A slow provider is not refused at all, since its link may be this boat's only one: it only gives
 //! way to others. Wrong symbols are the node's business.
 
-use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
+use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, millis};
 
 use super::{
     Config, Message, Offer,
@@ -12,7 +12,7 @@ use super::{
     round_trip::{RoundTrip, excess},
     scaled_to_chunk, send,
     shortfall::Shortfall,
-    timers::{MAX_RECEIPT_DELAY, OVERLOAD_TOLERANCE},
+    timers::MAX_RECEIPT_DELAY,
 };
 use crate::Context;
 
@@ -20,9 +20,6 @@ use crate::Context;
 const MAX_DOWNLOADS: usize = 12;
 /// About one receipt in this many goes with the boat's needs, which keeps the provider's offers of use.
 const RECEIPTS_PER_NEEDS: u8 = 8;
-/// Under a cap, a provider cannot know how much else this boat is sent, as by a second crowd. So receipts wait while
-/// frames arrive at more than this many times the cap's pace, which is within the cap's headroom.
-const OVERLOAD_FACTOR: f64 = 1.1;
 
 #[derive(Default)]
 pub(super) struct Downloads {
@@ -41,23 +38,15 @@ pub(super) struct Downloads {
     given_up: Recent<(BoatId, ChunkId, Time), MAX_DOWNLOADS>,
     /// A download has failed, and the neighbours still believe that its chunk is on the way.
     has_failed: bool,
-    /// Under a cap, this bucket is charged for every frame that arrives.
-    air: TokenBucket,
 }
 
 impl Downloads {
     pub fn new(config: Config) -> Self {
-        Self { config, air: TokenBucket::new(OVERLOAD_TOLERANCE), ..Self::default() }
+        Self { config, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.active.is_empty()
-    }
-
-    pub fn count_frame(&mut self, cx: &Context, len: usize) {
-        if cx.radio.is_capped() && self.air.ready_at() < cx.now + 2 * MAX_RECEIPT_DELAY {
-            self.air.overdraw(cx.now, cx.radio.airtime(len).div_f64(OVERLOAD_FACTOR));
-        }
     }
 
     /// This boat's needs, to tell to one neighbour or to all.
@@ -191,7 +180,8 @@ impl Downloads {
         while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
             self.review(cx, at);
             let download = &mut self.active[at];
-            let held_until = self.air.ready_at().min(download.last_receipt_at + MAX_RECEIPT_DELAY);
+            // A provider cannot know how much else this boat is sent, as by a second crowd. A late receipt slows it.
+            let held_until = cx.air.room_at().min(download.last_receipt_at + MAX_RECEIPT_DELAY);
             if !download.orders.is_empty() && download.has_begun && cx.now < held_until {
                 download.receipt_at = held_until;
             } else {
@@ -241,17 +231,17 @@ mod tests {
     use super::*;
     use crate::tdma::testing::{SCHEDULE, World};
 
-    /// How many receipts go in ten seconds, while symbols come at the cap's pace, each with so many bytes of talk.
-    fn receipts(talk: usize) -> usize {
+    /// How many receipts go in ten seconds, while symbols come at the cap's pace, and the account has room from then.
+    fn receipts(room_at: Time) -> usize {
         let (mut downloads, mut world) = (Downloads::new(Config::default()), World::new(1));
         world.radio = Radio { kind: RadioKind::Links, share: 0.2, ..world.radio };
         let offer = Offer { stream: SCHEDULE.stream, stamp: 0, beat: 0, symbols: 1, chunks: vec![0] };
         let chunk = offer.stream.chunk(0);
         downloads.consider(&mut world.cx(), BoatId(2), &offer);
         world.air.0.clear();
+        world.air.1.room_at = room_at;
         for number in 0..(10.0 / world.radio.airtime(MAX_DATAGRAM).as_secs_f64()) as u16 {
             world.now += world.radio.airtime(MAX_DATAGRAM);
-            [MAX_DATAGRAM, talk].into_iter().for_each(|len| downloads.count_frame(&world.cx(), len));
             downloads.handle_symbol(&mut world.cx(), BoatId(2), chunk, number);
             downloads.poll(&mut world.cx());
         }
@@ -260,7 +250,7 @@ mod tests {
 
     #[test]
     fn receipts_wait_while_a_capped_radio_is_sent_too_much_but_not_for_long() {
-        let [quiet, busy] = [0, 700].map(receipts);
+        let [quiet, busy] = [Time(0), Time::NEVER].map(receipts);
         assert!(quiet > 50 && (10..25).contains(&busy), "{quiet}, {busy}");
     }
 }

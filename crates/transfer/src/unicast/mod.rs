@@ -92,8 +92,9 @@ struct Unicast {
 
 impl Strategy for Unicast {
     fn handle(&mut self, cx: &mut Context, input: Input) {
+        let cx = &mut cx.within_limit();
         match input {
-            Input::Frame { len, .. } => self.downloads.count_frame(cx, len),
+            Input::Frame { .. } => {}
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
             }
@@ -114,6 +115,7 @@ impl Strategy for Unicast {
     }
 
     fn poll(&mut self, cx: &mut Context) {
+        let cx = &mut cx.within_limit();
         self.downloads.poll(cx);
         if self.downloads.take_stranded() || cx.now >= self.call_at {
             self.call(cx);

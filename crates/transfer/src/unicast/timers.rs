@@ -36,9 +36,8 @@ pub(super) const MIN_TIME_PER_SYMBOL: Duration = millis(150);
 pub(super) const ORDER_HORIZON: Duration = seconds(1);
 /// The time between symbols that is assumed until some have come.
 pub(super) const INITIAL_SYMBOL_GAP: Duration = millis(40);
-/// Under a cap, a boat delays its receipts once it has been sent too much for this long.
-pub(super) const OVERLOAD_TOLERANCE: Duration = millis(500);
-/// Anyone can overload a boat with frames, so that delay is too short for either end of a feed to give up.
+/// A boat that is sent more than its limit delays its receipts. Anyone can overload it, so the delay is too short for
+/// either end of a feed to give up.
 pub(super) const MAX_RECEIPT_DELAY: Duration = millis(900);
 
 // Providing.
