@@ -107,6 +107,7 @@ impl Radio {
 
     pub fn send(&mut self, now: Time, node: &mut Station, to: Option<BoatId>, datagram: Unsealed) {
         let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
+        self.udp.mark(datagram.is_symbol());
         let datagram = datagram.seal();
         self.udp.send(address, &datagram);
         if to.is_some() && address.is_none() {

@@ -190,6 +190,10 @@ impl Unsealed {
         self.front.len() + self.symbol.len() + TAG_SIZE
     }
 
+    pub fn is_symbol(&self) -> bool {
+        !self.symbol.is_empty()
+    }
+
     /// The generation of the key that the frame is to be sealed under.
     pub fn generation(&self) -> Generation {
         self.seal.generation

@@ -18,7 +18,7 @@ use driftnet_host::{
     config,
     radio_socket::{bind, group, join},
 };
-use driftnet_node::RadioNumber;
+use driftnet_node::{RadioKind, RadioNumber};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 
@@ -28,6 +28,8 @@ use super::timers;
 
 /// Fewer datagrams than this are sent between two readings of the socket.
 const MAX_ECHOES: usize = 256;
+/// The DSCP class CS1, which Wi-Fi sends as background, and Linux's socket priority for bulk traffic.
+const BACKGROUND: (u32, u32) = (0x20, 2);
 
 pub struct Udp {
     pub traffic: Traffic,
@@ -40,6 +42,8 @@ pub struct Udp {
     /// The ends of the last datagrams sent, oldest first. A frame ends in its tag.
     sent: VecDeque<[u8; 16]>,
     failed: Option<Instant>,
+    /// Whether the socket marks what it sends as background.
+    is_background: bool,
     /// When a datagram last came, or the multicast group was last joined.
     quiet_since: Instant,
 }
@@ -55,6 +59,7 @@ impl Udp {
             routes: Routes::new(radio),
             sent: VecDeque::new(),
             failed: None,
+            is_background: false,
             quiet_since: Instant::now(),
         }
     }
@@ -62,6 +67,7 @@ impl Udp {
     /// If this fails, each frame to send tries again.
     pub fn open(&mut self) -> Result<()> {
         self.socket = Some(bind(&self.radio, self.radio.bind)?);
+        self.is_background = false;
         Ok(())
     }
 
@@ -94,6 +100,21 @@ impl Udp {
     pub fn is_echo(&mut self, datagram: &[u8]) -> bool {
         let place = self.sent.iter().position(|end| datagram.ends_with(end));
         place.and_then(|at| self.sent.remove(at)).is_some()
+    }
+
+    /// Call before each frame. On links a symbol is background, so that a radio which heeds marks sends all else first. Talk is
+    /// not, since any of it may bring a rollback. On a channel a mark would change the backoff that schedules are timed by.
+    pub fn mark(&mut self, is_symbol: bool) {
+        let is_background = is_symbol && self.radio.kind == RadioKind::Links;
+        let Some(socket) = self.socket.as_ref().filter(|_| is_background != self.is_background) else {
+            return;
+        };
+        let (socket, (tos, priority)) =
+            (SockRef::from(socket), if is_background { BACKGROUND } else { (0, 0) });
+        match socket.set_tos_v4(tos).and_then(|()| socket.set_priority(priority)) {
+            Ok(()) => self.is_background = is_background,
+            Err(_) => self.traffic.errors += 1,
+        }
     }
 
     /// Sends the datagram to one address, or to everyone.
@@ -131,6 +152,7 @@ impl Udp {
     }
 
     pub fn answer_probe(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.mark(false);
         if let (Some(socket), SocketAddr::V4(to)) = (&self.socket, to) {
             // The doctor asks again.
             let _ = self.routes.send(socket, datagram, to);
@@ -178,6 +200,21 @@ mod tests {
         };
         assert!(open("127.255.255.255").unwrap().contains("`interface`"));
         assert_eq!(open("127.0.0.2"), None);
+    }
+
+    #[test]
+    fn only_symbols_on_links_are_marked_as_background() {
+        let marks = |kind: &str| {
+            let radio = format!("kind = '{kind}'\nrate = '2Mbps'\nbind = '127.0.0.1:0'");
+            let mut udp = Udp::new(RadioNumber::FIRST, &toml::from_str(&radio).unwrap());
+            udp.open().unwrap();
+            [false, true, false].map(|is_symbol| {
+                udp.mark(is_symbol);
+                let socket = SockRef::from(udp.socket.as_ref().unwrap());
+                (socket.tos_v4().unwrap(), socket.priority().unwrap())
+            })
+        };
+        assert_eq!([marks("links"), marks("channel")], [[(0, 0), BACKGROUND, (0, 0)], [(0, 0); 3]]);
     }
 
     #[test]
