@@ -13,8 +13,7 @@ use rayon::prelude::*;
 ///
 /// A few stories in a thousand show one on any dice, and which they are changes with the protocol. So one of these that
 /// passes is only pointed out.
-const EXPECTED_TO_FAIL: &[(&str, OpenBug)] =
-    &[("3000000039", OpenBug::SettlesLate), ("3200003031", OpenBug::BreaksTheCap)];
+const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[("3000000039", OpenBug::SettlesLate)];
 
 /// Only these can be expected. A broken promise about what a boat runs never is.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +108,7 @@ fn beside_other_traffic() {
     play(seeds);
 }
 
-/// An open bug: see journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
+/// See journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {
     play(3_200_003_031..3_200_003_032);

@@ -326,6 +326,20 @@ fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
 }
 
 #[test]
+fn a_probe_slows_down_while_the_account_has_no_room_but_still_ends() {
+    let takes = |room_at| {
+        let mut boat = Boat::holder(Radio { share: 0.5, ..RADIO });
+        boat.world.air.1.room_at = room_at;
+        let began = boat.world.now;
+        boat.probe(Some(6250));
+        assert_eq!(boat.count("schedule", "started"), 1);
+        boat.world.now - began
+    };
+    let [free, crowded] = [Time(0), Time::NEVER].map(takes);
+    assert!((free * 3 / 2..free * 5).contains(&crowded), "{free:?}, {crowded:?}");
+}
+
+#[test]
 fn on_a_slow_radio_no_pull_is_answered_between_two_batches_of_a_neighbours_probe() {
     let is_refused_after = |span| {
         let mut boat = Boat::holder(Radio { bits_per_second: 500_000, share: 0.2, ..RADIO });
