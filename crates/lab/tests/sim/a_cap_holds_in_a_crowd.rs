@@ -100,11 +100,10 @@ fn but_there_it_seldom_takes_a_minute() {
     assert!(!any_fails(80, |seed| is_late(seed) && late.fetch_add(1, Relaxed) >= 15), "it often did");
 }
 
-/// An open bug, on about one seed in twenty: see journal/bugs/20.55-recalls-and-reports-on-the-slowest-radio.md.
+/// If inventories do not give way, about one seed in twenty is over the cap.
 #[test]
-#[should_panic(expected = "a crowd was over the cap")]
 fn as_it_lists_a_new_stage_amid_a_rollback_on_the_slowest_channel() {
-    let is_over = |seed| is_over_but_under(&past_a_spoilt_relay(seed, "100kbps", "70s"), 0.3);
+    let is_over = |seed| past_a_spoilt_relay(seed, "100kbps", "70s").air.busiest_share.unwrap() > 0.2;
     assert!(!any_fails(300, is_over), "a crowd was over the cap");
 }
 

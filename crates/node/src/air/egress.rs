@@ -27,8 +27,6 @@ use crate::{
 pub(super) const SMALL_FRAME: usize = 64;
 /// While a schedule runs under a cap, no class has more than this share of what the cap allows.
 const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
-/// On a channel, a frame gives way for up to this many [spacings](Egress::spacing): time for a full frame from each neighbour.
-const SPACINGS_GIVEN: u32 = 4;
 
 pub(crate) struct Egress {
     number: RadioNumber,
@@ -241,15 +239,8 @@ impl Egress {
 
     /// Until when a frame that is due now may have to give way. A whole crowd reports at once, so each boat draws its own moment.
     pub(super) fn gives_way_until(&mut self, now: Time, class: Class) -> Time {
-        let spacings = match self.radio.kind {
-            _ if !self.radio.is_capped() => return now,
-            RadioKind::Channel if class.gives_way() => SPACINGS_GIVEN,
-            // Every other class is a broadcast, which is paced.
-            RadioKind::Links if matches!(class, Class::Urgent | Class::Routine) => 1,
-            _ => return now,
-        };
-        let longest = self.spacing(now) * spacings;
-        now.between(&mut self.rng, Duration::ZERO, longest)
+        let longest = self.spacing(now) * class.gives_way(self.radio.kind);
+        if longest.is_zero() { now } else { now.between(&mut self.rng, Duration::ZERO, longest) }
     }
 
     /// When such a frame should ask again, unless there is room for it now. On links nobody overhears how full a

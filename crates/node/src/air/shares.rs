@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{RadioKind, seconds};
 
 /// What a frame is for, most urgent first. Frames that are ready together leave in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,10 +104,17 @@ impl Class {
         matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Hello)
     }
 
-    /// Whether, under a cap, the class waits for room in the radio's [account](super::account). The exchange of records
-    /// does not, since one may be a rollback. Reminders do, because a short one goes with each hello regardless.
-    pub(super) fn gives_way(self) -> bool {
-        matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Reminder)
+    /// For how many [spacings](super::Egress::spacing) at most a frame gives way in the radio's [account](super::account),
+    /// under a cap. Four are time for a full frame from each neighbour.
+    ///
+    /// Wants and replies never give way, since the record may be a rollback. Inventories and reminders may, because a
+    /// short reminder goes with each hello regardless. On links the other classes are broadcasts, which are paced.
+    pub(super) fn gives_way(self, kind: RadioKind) -> u32 {
+        match (kind, self) {
+            (RadioKind::Channel, Self::Urgent | Self::Flood | Self::Routine | Self::Reminder) => 4,
+            (RadioKind::Channel, Self::Inventory) | (RadioKind::Links, Self::Urgent | Self::Routine) => 1,
+            _ => 0,
+        }
     }
 
     /// Whether the class goes without waiting for a cap.
