@@ -15,7 +15,7 @@
 //! decides, because only it knows what its other providers are sending. So no chunk is sent to a boat twice.
 //!
 //! - Providing: `needs` (who needs what), `offers` (whom to feed), `uploads` and `upload` (what to send), and `window`,
-//!   `pipe`, `coasting` and `beat` (when to send it).
+//!   `pipe`, `queue`, `coasting` and `beat` (when to send it).
 //! - Receiving: `prompts` (finding providers), `downloads` and `download` (orders and receipts), and `shortfall`.
 
 mod beat;
@@ -28,6 +28,7 @@ mod needs;
 mod offers;
 mod pipe;
 mod prompts;
+mod queue;
 mod round_trip;
 mod shortfall;
 mod timers;

@@ -1,23 +1,30 @@
-//! What this station's links really carry, and how long they take, as the receipts show. The configured rate plays no part.
+//! What this station's links really carry, and how long they take, as the receipts show.
 //!
 //! The radio's queue cannot be seen, but every symbol in it is in flight. So a bound on what is in flight beyond a round trip's
 //! worth also bounds the queue, and with it the time that a rollback can wait behind data.
 
 use std::time::Duration;
 
-use driftnet_base::Time;
+use driftnet_base::{MAX_DATAGRAM, Time};
 
 use super::{
     Config,
+    queue::Queue,
     round_trip::excess,
     timers::{JITTER, MAX_ROUND_TRIP, MIN_BURST, MIN_RATE_WINDOW},
     window::RateMeter,
 };
+use crate::Context;
 
 /// Rates are averaged over this many round trips.
 const TRIPS_AVERAGED: u32 = 4;
 /// Paced symbols go in bursts of at most this many.
 const BURST_SYMBOLS: u32 = 16;
+/// So many symbols of each feed may always wait in the radio's queue. With fewer, it often has none for a receiver that is free.
+const QUEUED_PER_FEED: f64 = 6.0;
+/// A long trip may be no queue of this station's making: the link is a distant one, or others fill it. So the queue is never
+/// shortened at the cost of sending at under this share of the configured rate.
+const LEAST_OF_THE_RATE: f64 = 0.75;
 
 #[derive(Default)]
 pub(super) struct Pipe {
@@ -28,6 +35,7 @@ pub(super) struct Pipe {
     is_timed: bool,
     rate: RateMeter,
     spread_until: Time,
+    queue: Queue,
 }
 
 impl Pipe {
@@ -70,6 +78,20 @@ impl Pipe {
     /// How many symbols are in flight without waiting anywhere.
     pub fn holds(&self) -> f64 {
         self.rate.within(self.idle_trip)
+    }
+
+    /// A symbol's receipt came so long after it was handed to the radio.
+    pub fn time_symbol(&mut self, trip: Duration) {
+        self.time(trip);
+        self.queue.time(trip);
+    }
+
+    /// How many symbols so many `feeds` may have in flight together. At `most` so many of them wait in the radio's queue.
+    pub fn budget(&mut self, cx: &Context, feeds: usize, most: f64) -> f64 {
+        let least = QUEUED_PER_FEED * feeds as f64 + self.rate.within(JITTER);
+        let queued = self.queue.allowance(cx.now, least..=most, self.idle_trip, self.rate.per_second());
+        let at_the_rate = self.queue.reviewed_trip.div_duration_f64(cx.radio.airtime(MAX_DATAGRAM));
+        (self.holds() + queued).max(at_the_rate * LEAST_OF_THE_RATE).min(self.holds() + most)
     }
 
     /// When the next symbol may go, if a `budget` of them is spread over a round trip. On a fast link it would overflow the

@@ -48,6 +48,8 @@ pub(super) const LATE_RECEIPT_MARGIN: Duration = millis(60);
 pub(super) const PROBE_MARGIN: Duration = millis(20);
 /// A burst of paced symbols may always last this long, since a timer could not keep up with shorter ones.
 pub(super) const MIN_BURST: Duration = millis(2);
+/// The radio's queue is reviewed at most this often, which is time for several receipts.
+pub(super) const QUEUE_REVIEW_INTERVAL: Duration = millis(200);
 /// A coasting provider wakes no more often than this.
 pub(super) const MIN_COASTING_INTERVAL: Duration = millis(1);
 /// No offer waits this long for the radio, so a beat that seems further behind comes from another clock.

@@ -94,7 +94,7 @@ impl Uploads {
         let rests = !cx.chunks.wanted().is_empty()
             && !is_capped
             && pipe.usual_trip > pipe.round_trip + LATE_RECEIPT_MARGIN;
-        let budget = config.queue_symbols + pipe.holds() + (MIN_WINDOW * active.len()) as f64;
+        let budget = pipe.budget(cx, active.len(), config.queue_symbols + (MIN_WINDOW * active.len()) as f64);
         // Under a cap no receipt is crowded out, and a receiver holds its receipts back to slow its provider.
         let coasting = if is_capped { Coasting::off(now) } else { Coasting::new(cx, active) };
         let mut room = budget - active.iter().map(|it| coasting.in_flight(it)).sum::<f64>();

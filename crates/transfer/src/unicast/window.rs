@@ -70,7 +70,7 @@ impl Window {
             return false;
         };
         let passed = self.overtaken + at + 1;
-        pipe.time(now - self.sent[passed - 1].at);
+        pipe.time_symbol(now - self.sent[passed - 1].at);
         pipe.count_carried(now, at + 1);
         self.rate.add(now, at + 1, pipe.span());
         // No later receipt would settle what became of them, if nothing else is in flight.
