@@ -1,4 +1,4 @@
-//! The positions that stations are told. The seed decides where on Earth the chart lies, and how long a range is.
+//! The positions and times that stations are told. The seed decides where on Earth the chart lies, and how long a range is.
 
 use std::{
     f64::consts::{PI, SQRT_2, TAU},
@@ -11,12 +11,14 @@ use rand::RngExt;
 use crate::{
     scenario::{Point, Scenario, Station},
     seed::{Dice, dice},
-    units::{Micros, SECOND},
+    units::{MILLISECOND, Micros, SECOND},
 };
 
 pub const FIX_EVERY: Micros = SECOND;
 /// The root mean square of a fix's distance from the truth, in metres.
 const ERROR: f64 = 5.0;
+/// A computer whose clock is set by its receiver, with no pulse-per-second wire, is wrong by up to this much either way.
+const TIME_ERROR: Micros = 10 * MILLISECOND;
 const RANGE_METRES: RangeInclusive<f64> = 2_000.0..=10_000.0;
 
 /// One station's receiver.
@@ -25,6 +27,8 @@ pub struct Gnss {
     axes: [[f64; 3]; 3],
     pub range_metres: f64,
     errors: Dice,
+    /// How far its computer's time of day is ahead of the run's. Only the differences between stations matter.
+    pub time_lead: Micros,
 }
 
 impl Gnss {
@@ -40,7 +44,8 @@ impl Gnss {
             [-sin_north * cos_east, -sin_north * sin_east, cos_north],
         ];
         let errors = dice(scenario.seed, "gnss", station as u64);
-        scenario.fleet.gnss.then_some(Self { axes, range_metres, errors })
+        let time_lead = dice(scenario.seed, "time of day", station as u64).random_range(0..=2 * TIME_ERROR);
+        scenario.fleet.gnss.then_some(Self { axes, range_metres, errors, time_lead })
     }
 
     /// What it says when it is truly at this point of the chart. The chart is a plane that touches the globe.

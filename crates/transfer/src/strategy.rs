@@ -96,6 +96,8 @@ pub struct Context<'a> {
     pub position: Option<Position>,
     /// Whether the node is signing the strategy's messages, and passing on only those that their sender has signed.
     pub is_wary: bool,
+    /// How far the host's wall clock is ahead of `now`, in microseconds, if it has been read. It may be wrong by any amount.
+    pub wall_clock_lead: Option<u64>,
     /// The only source of randomness, so that a seed replays a run.
     pub rng: &'a mut Rng,
     pub neighbours: &'a Neighbours,

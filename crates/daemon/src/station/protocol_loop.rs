@@ -4,7 +4,7 @@
 
 use std::{
     sync::mpsc::Sender,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::Result;
@@ -71,6 +71,7 @@ impl ProtocolLoop {
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
             let ready = inbox.sleep(self.radios.sockets(), timeout)?;
             self.node.set_wall_clock(self.clock.now(), unix_s());
+            self.node.handle_time_of_day(self.clock.now(), unix_micros());
             RadioNumber::all()
                 .filter(|it| ready.datagrams[it.index()])
                 .for_each(|it| self.receive_waiting(it));
@@ -219,6 +220,10 @@ fn needs_operator(event: &shore::Event) -> bool {
         ),
         event => matches!(event, shore::Event::CannotSign { .. }),
     }
+}
+
+fn unix_micros() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// Monotonic: setting the wall clock changes nothing but the log's timestamps.

@@ -181,7 +181,7 @@ fn two_schedules_that_meet_do_not_run_side_by_side() {
 }
 
 /// A line is cut in two. Its near half starts again, and so forgets when the far half rests. They meet amid two releases.
-fn assert_kept_as_two_schedules_meet(sense: f64) {
+fn assert_kept_as_two_schedules_meet(sense: f64, gnss: bool) {
     let near = "boats = ['shore', 'boat1', 'boat2']";
     let events = [
         event("at = '0s'", "cut", "boats = ['boat4', 'boat5']"),
@@ -198,8 +198,10 @@ fn assert_kept_as_two_schedules_meet(sense: f64) {
     let is_over = |seed| {
         let head =
             format!("seed = {seed}\nwarm_up = '3m'\nlimit = '8m'\n[fleet]\npositions = ''\nmodel = '12MB'");
-        let text =
-            format!("{head}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}", events.concat());
+        let text = format!(
+            "{head}\ngnss = {gnss}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}",
+            events.concat()
+        );
         let scenario = Scenario::parse(&text, common::chart(&line)).unwrap();
         let share = sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap();
         assert!(share < 0.92, "{share} is more than the spells of two schedules");
@@ -210,7 +212,8 @@ fn assert_kept_as_two_schedules_meet(sense: f64) {
 
 #[test]
 fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
-    assert_kept_as_two_schedules_meet(1.0);
+    assert_kept_as_two_schedules_meet(1.0, true);
+    assert_kept_as_two_schedules_meet(1.0, false);
 }
 
 /// Every boat is paused just after it starts, and then joins shore's schedule on a beacon that is seconds old.
@@ -224,11 +227,16 @@ fn a_cap_holds_when_boats_join_on_a_stale_beacon() {
     assert!(!any_fails(40, is_over), "over the cap");
 }
 
-/// An open bug: see journal/bugs/20.52-two-parts-of-a-fleet-break-the-cap.md.
+#[test]
+fn a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard() {
+    assert_kept_as_two_schedules_meet(2.0, true);
+}
+
+/// What is left of journal/bugs/20.52-two-parts-of-a-fleet-break-the-cap.md.
 #[test]
 #[should_panic(expected = "over the cap")]
-fn a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard() {
-    assert_kept_as_two_schedules_meet(2.0);
+fn even_if_nothing_sets_their_computers_clocks() {
+    assert_kept_as_two_schedules_meet(2.0, false);
 }
 
 /// Whether the cap is either refused or kept, with ten boats beside shore and three hops beyond. `rest` carries on from

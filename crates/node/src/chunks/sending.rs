@@ -67,7 +67,7 @@ impl Transfer {
         let Self { strategy, counters, vouching, rng } = self;
         let position = cx.position();
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
-        let (now, id) = (cx.now, cx.id);
+        let (now, id, wall_clock_lead) = (cx.now, cx.id, cx.wall_clock_lead);
         let spells = interface.yielding.spells;
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
@@ -81,6 +81,7 @@ impl Transfer {
                 spells,
                 position,
                 is_wary,
+                wall_clock_lead,
                 rng,
                 neighbours,
                 chunks,

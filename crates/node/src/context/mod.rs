@@ -27,13 +27,25 @@ pub(crate) struct Context {
     pub lacks_chunks: bool,
     /// The last position that this station was told, and when.
     pub fix: Option<(Time, Position)>,
+    /// How far the host's wall clock is ahead of `now`, in microseconds.
+    pub wall_clock_lead: Option<u64>,
 }
 
 impl Context {
     pub fn new(id: BoatId, frame_key: &FrameKey, prover: Prover, seed: u64, now: Time) -> Self {
         let mut rng = Rng::with_seed(seed);
         let sealer = Sealer::new(Keyring::new(frame_key), id, rng.u32(..));
-        Self { now, id, rng, sealer, prover, gained_at: None, lacks_chunks: false, fix: None }
+        Self {
+            now,
+            id,
+            rng,
+            sealer,
+            prover,
+            gained_at: None,
+            lacks_chunks: false,
+            fix: None,
+            wall_clock_lead: None,
+        }
     }
 
     pub fn position(&self) -> Option<Position> {

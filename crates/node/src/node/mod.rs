@@ -298,6 +298,12 @@ impl Node {
         self.cx.fix = position.map(|position| (now, position));
     }
 
+    /// Call now and then with the host's wall clock. It only decides where in each second a new schedule's rests fall under
+    /// a cap, so a wrong one delays nothing. This causes no output and moves no deadline.
+    pub fn handle_time_of_day(&mut self, now: Time, unix_micros: u64) {
+        self.cx.wall_clock_lead = Some(unix_micros.wrapping_sub(now.0));
+    }
+
     /// Answers [`Event::HeardLogRequest`](crate::Event::HeardLogRequest) with the end of the station's log.
     pub fn send_log(&mut self, log: &[u8]) {
         self.log_sender.send(

@@ -134,6 +134,7 @@ impl World {
             spells: *spells,
             position: None,
             is_wary: *is_wary,
+            wall_clock_lead: None,
             rng,
             neighbours,
             chunks: delta,

@@ -72,17 +72,18 @@ pub(super) enum Heard {
 
 impl Timing {
     /// Begins a schedule just ahead of an election, with time for the neighbours to hear of it. The schedule rests when
-    /// the `earlier` one does.
+    /// one would whose clock now read `rests_by`.
     pub fn coordinate(
         now: Time,
         config: Config,
         schedule: Schedule,
         coordinator: Coordinator,
-        earlier: Option<&Self>,
+        rests_by: Option<u64>,
     ) -> Option<Self> {
-        let election = Round::at(&config, &schedule, 0)?.steps().next()?.start;
+        let first = Round::at(&config, &schedule, 0)?;
+        let election = first.steps().next()?.start;
         let reads = election.saturating_sub(3 * u64::from(schedule.params.delay));
-        let reads = earlier.map_or(reads, |it| it.round.rests.in_phase(reads, it.clock.read(now)));
+        let reads = rests_by.map_or(reads, |other| first.rests.in_phase(reads, other));
         let limits = coordinator.limits.clone();
         let timing =
             Self::new(now, config, Schedule { expires: limits.expiry(reads), ..schedule }, limits, reads)?;

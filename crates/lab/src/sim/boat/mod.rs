@@ -221,6 +221,9 @@ impl Boat {
         }
         let (time, fix) =
             (self.time(), self.gnss.as_mut().and_then(|gnss| gnss.fix(world.points[self.station])));
+        // With no receiver, a computer's time of day agrees with nobody's.
+        let time_of_day = self.gnss.as_ref().map_or(time.0, |gnss| self.now + gnss.time_lead);
+        self.daemon.iter_mut().for_each(|daemon| daemon.node.handle_time_of_day(time, time_of_day));
         self.daemon.iter_mut().for_each(|daemon| daemon.node.handle_position(time, fix));
         self.attacker.iter_mut().for_each(|attacker| attacker.handle_position(Time(self.now), fix));
         for (radio, _) in &world.radios[self.station] {
