@@ -27,6 +27,8 @@ use crate::{
 pub(super) const SMALL_FRAME: usize = 64;
 /// While a schedule runs under a cap, no class has more than this share of what the cap allows.
 const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
+/// A [stagger](Egress::stagger) is this part of a spacing, which under any cap is about time for a small frame from each neighbour.
+const STAGGERS_IN_A_SPACING: u32 = 16;
 
 pub(crate) struct Egress {
     number: RadioNumber,
@@ -241,6 +243,17 @@ impl Egress {
     pub(super) fn gives_way_until(&mut self, now: Time, class: Class) -> Time {
         let longest = self.spacing(now) * class.gives_way(self.radio.kind);
         if longest.is_zero() { now } else { now.between(&mut self.rng, Duration::ZERO, longest) }
+    }
+
+    /// When to ask for air for a frame that a whole crowd has due now. On a capped channel each boat draws a moment, so that
+    /// the later ones overhear the earlier, and find the account in debt.
+    pub fn stagger(&mut self, now: Time) -> Time {
+        let longest = self.spacing(now) / STAGGERS_IN_A_SPACING;
+        if longest.is_zero() || self.is_metered() {
+            now
+        } else {
+            now.between(&mut self.rng, Duration::ZERO, longest)
+        }
     }
 
     /// When such a frame should ask again, unless there is room for it now. On links nobody overhears how full a

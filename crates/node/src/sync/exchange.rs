@@ -403,7 +403,7 @@ impl Exchange {
             if interface.egress.is_ready(cx.now, Class::Inventory)
                 && (wait == Wait::No || self.listing.is_none())
             {
-                self.listing = Some(Turn::default());
+                self.listing = Some(Turn::after(interface.egress.stagger(cx.now)));
             }
         }
         if self.listing.take_if(|turn| turn.has_come(cx, interface, Class::Inventory, wait)).is_some() {
