@@ -1,4 +1,4 @@
-# 20.54: a few random fleets break the cap (partly fixed)
+# 20.54: a few random fleets break the cap (fixed)
 
 **Found by** the swarm. We listed the frames in each story's worst ten seconds.
 
@@ -13,6 +13,6 @@
 **Fixes.** Pulls and reports give way in [one account](../354-one-account-for-the-radio-again.md). A wary fleet's pings were also paced as if they were unsigned, and took 8% of the air with their answers. They now take under 3%, which
 `under_a_cap_signed_pings_are_further_apart` tests. Such a probe's pings take 2.4 times as long.
 
-**Still open.** The batches of four probes take 20% of the air by themselves, and the last story is no better. A variant put a batch off up to three times while the account was overdrawn. It did no harm beside endless pings, but was not measured on this story, and is not in the program. It is the next thing to try.
+The batches of four probes still took 20% of the air by themselves. A batch now gives way in the account, and [entry 560](../560-one-account-with-a-limit-that-varies.md) has the figures.
 
-**Test.** `where_several_holders_probe_at_once` is expected to fail, with a ceiling of a quarter over the cap.
+**Tests.** `where_several_holders_probe_at_once` and `a_probe_slows_down_while_the_account_has_no_room_but_still_ends`.

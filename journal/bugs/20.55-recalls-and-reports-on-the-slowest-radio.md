@@ -1,4 +1,4 @@
-# 20.55: recalls and routine reports break the cap on the slowest radio (partly fixed)
+# 20.55: recalls and routine reports break the cap on the slowest radio (fixed)
 
 **Found by** tests that failed now and then ([212](../212-a-recall-can-exceed-a-cap.md)).
 
@@ -10,5 +10,5 @@
 
 **Tests.** `even_as_their_alarms_have_a_release_recalled`, and `or_with_thirty`, which fails on most seeds without the fix.
 
-**Still open.** When 120 boats get a stage and a rollback within 20 s, a hundred of them may list their records at once, beside a volley. That reached 25.5% on 3 seeds of 60, for 24.9% on 2 of 40 before. Making reminders give way did not change it.
-Inventories do not give way, because a boat names its versions in them to learn of its rollbacks. `as_it_lists_a_new_stage_amid_a_rollback_on_the_slowest_channel` is expected to fail, with a ceiling of 30%.
+**A second cause.** When 120 boats got a stage and a rollback within 20 s, a hundred of them could list their records at once, beside a volley. That reached 25.5% on 3 seeds of 60.
+Inventories are now staggered and give way: see [entry 560](../560-one-account-with-a-limit-that-varies.md). The test is `as_it_lists_a_new_stage_amid_a_rollback_on_the_slowest_channel`.

@@ -521,11 +521,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | partly fixed | [20.50](20.50-a-pull-waits-for-ever-beside-a-slow-schedule.md) |
 | 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | partly fixed | [20.51](20.51-a-crowd-delays-a-rollback-on-the-slowest-radio.md) |
 | 20. Stalls and the cap | Long delays of frames stall a channel | open | [20.4](20.4-a-far-slower-channel-collapses.md) |
-| 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | open | [20.52](20.52-two-parts-of-a-fleet-break-the-cap.md) |
+| 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | partly fixed | [20.52](20.52-two-parts-of-a-fleet-break-the-cap.md) |
 | 20. Stalls and the cap | Many canaries' reports break the cap | fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
-| 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | partly fixed | [20.53](20.53-rollbacks-in-a-crowd-break-the-cap.md) |
-| 20. Stalls and the cap | A few random fleets break the cap | partly fixed | [20.54](20.54-a-few-random-fleets-break-the-cap.md) |
-| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | partly fixed | [20.55](20.55-recalls-and-reports-on-the-slowest-radio.md) |
+| 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | limit | [20.53](20.53-rollbacks-in-a-crowd-break-the-cap.md) |
+| 20. Stalls and the cap | A few random fleets break the cap | fixed | [20.54](20.54-a-few-random-fleets-break-the-cap.md) |
+| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | fixed | [20.55](20.55-recalls-and-reports-on-the-slowest-radio.md) |
 | 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | partly fixed | [20.30](20.30-race-called-a-miss-met.md) |
 | 20. Stalls and the cap | A daemon was once killed by an unknown sender | partly fixed | [20.31](20.31-the-supervisor-killed-by-number.md) |
 | 20. Stalls and the cap | Three failures under load have no explanation | open | [checks](../checks.md) |

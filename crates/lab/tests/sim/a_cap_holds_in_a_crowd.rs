@@ -141,7 +141,7 @@ fn as_its_hellos_slow_down_and_shore_asks_all_of_it_for_reports() {
     assert_kept(120, "channel", "100kbps", "3m", &[small_release(2)]);
 }
 
-/// An open bug: see journal/bugs/20.53-rollbacks-in-a-crowd-break-the-cap.md.
+/// A rollback never waits, and its own copies are over the cap here: see journal/bugs/20.53-rollbacks-in-a-crowd-break-the-cap.md.
 #[test]
 #[should_panic(expected = "a crowd was over the cap")]
 fn even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much() {
