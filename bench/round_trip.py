@@ -45,7 +45,10 @@ def main() -> None:
     with ThreadPoolExecutor(args.jobs) as pool:
         results = list(zip(order, pool.map(lambda entry: heats[entry].run(), order)))
     rows = [
-        [*entry, *(", ".join(figures.shown(run[key], 1) for of, run in results if of == entry) for key in FIGURES)]
+        [
+            *entry,
+            *(", ".join(figures.shown(run[key], 1) for of, run in results if of == entry) for key in FIGURES),
+        ]
         for entry in sorted(heats)
     ]
     figures.print_table(["Layout", "Queue", "Program", *FIGURES.values()], rows)

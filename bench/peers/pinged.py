@@ -21,7 +21,9 @@ class PingedHeat(Heat):
     def timed(self, deed: Callable[[], None], condition: Callable[[int], bool]) -> float:
         neighbour = network.address(min(fleets.neighbours(self.fleet)[0]))
         with open("ping.log", "w+") as log:
-            with subprocess.Popen([*network.inside(0), "ping", "-n", "-i", "0.1", neighbour], stdout=log) as ping:
+            with subprocess.Popen(
+                [*network.inside(0), "ping", "-n", "-i", "0.1", neighbour], stdout=log
+            ) as ping:
                 took = super().timed(deed, condition)
                 ping.send_signal(signal.SIGINT)
             log.seek(0)
