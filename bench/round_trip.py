@@ -12,7 +12,7 @@ import figures
 import fleets
 import programs
 from peers.contestants import Driftnet
-from peers.pinged import PingedHeat
+from peers.heat import PingedHeat
 from peers.shaped import PLAIN_QUEUE, Shaped
 
 LAYOUTS = {"one-hop": fleets.shore() * 2, "cove": fleets.read(fleets.OWN / "cove.csv")}

@@ -5,6 +5,8 @@ import math
 import os
 import pickle
 import random
+import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -12,9 +14,11 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import quantiles
 
 import fleets
 
+from . import network
 from .contestants import DATA
 
 UNSHARE = "unshare --map-root-user --net --mount --pid --mount-proc --kill-child"
@@ -98,6 +102,27 @@ class RollbackHeat(Heat):
         return {"last_heard_s": heard_s, "last_s": took}
 
 
+class PingedHeat(Heat):
+    """Shore pings its first neighbour for as long as the delivery lasts."""
+
+    def play(self) -> dict[str, float]:
+        played = super().play()
+        percentiles = quantiles(self.trips_ms, n=100)
+        return played | {"median_ms": percentiles[49], "p99_ms": percentiles[98]}
+
+    def timed(self, deed: Callable[[], None], condition: Callable[[int], bool]) -> float:
+        neighbour = network.address(min(fleets.neighbours(self.fleet)[0]))
+        with open("ping.log", "w+") as log:
+            with subprocess.Popen(
+                [*network.inside(0), "ping", "-n", "-i", "0.1", neighbour], stdout=log
+            ) as ping:
+                took = super().timed(deed, condition)
+                ping.send_signal(signal.SIGINT)
+            log.seek(0)
+            self.trips_ms = [float(trip) for trip in re.findall(r"time=([\d.]+) ms", log.read())]
+        return took
+
+
 def write_data(size, seed):
     data = random.Random(seed).randbytes(size)
     DATA.parent.mkdir(exist_ok=True)
@@ -120,5 +145,5 @@ if __name__ == "__main__":
     heat = pickle.load(sys.stdin.buffer)
     os.makedirs(sys.argv[1], exist_ok=True)
     os.chdir(sys.argv[1])
-    network = heat.network(heat.fleet)
-    print(json.dumps(heat.play() | network.figures()))
+    joined = heat.network(heat.fleet)
+    print(json.dumps(heat.play() | joined.figures()))
