@@ -42,6 +42,7 @@ The first two stories no longer broke the cap on these seeds, so those rows show
 
 **The wall clock.** Two groups that exchange no frame can agree only through something outside the radio. The host's clock sets only where in each second the rests
 fall, and only for a station that knows of no earlier schedule. A wrong clock gives the arbitrary phase that such a schedule always had, so nothing is detected or checked.
+The old test then passed even with no clock set, since shore began both schedules by its own. So a new one has both halves start again: it was over the cap on 5 seeds of 10 with no GNSS, and on none with it.
 The simulator gives a boat with GNSS the time to within 10 ms, which is a guess at a receiver with no pulse-per-second wire. We have not measured real clocks.
 
 ## What is left: a rollback's own copies

@@ -9,6 +9,6 @@ So each group sends as it would alone, and nothing aligns their rests. To halve 
 
 **Fix.** A station that knows of no earlier schedule puts its rests where its host's wall clock says: see [entry 560](../560-one-account-with-a-limit-that-varies.md).
 
-**Test.** `a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard`.
+**Tests.** `a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard` and `and_between_two_that_different_stations_began`.
 
 **Still open.** Computers whose clocks nothing sets are as they were. `even_if_nothing_sets_their_computers_clocks` is expected to fail, and its ceiling is the spells of two schedules.

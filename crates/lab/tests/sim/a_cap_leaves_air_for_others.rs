@@ -180,24 +180,34 @@ fn two_schedules_that_meet_do_not_run_side_by_side() {
     assert_eq!(over, 0, "of 12 were over the cap");
 }
 
+const NEAR_HALF: &str = "boats = ['shore', 'boat1', 'boat2']";
+
 /// A line is cut in two. Its near half starts again, and so forgets when the far half rests. They meet amid two releases.
-fn assert_kept_as_two_schedules_meet(sense: f64, gnss: bool) {
-    let near = "boats = ['shore', 'boat1', 'boat2']";
+fn assert_kept_as_two_schedules_meet(sense: f64) {
+    assert_kept_after_a_start_of(NEAR_HALF, "10s", sense, true);
+}
+
+/// Both halves start again, so each rests by a different station's wall clock. The far one is slower to begin.
+fn assert_kept_as_two_new_schedules_meet(gnss: bool) {
+    assert_kept_after_a_start_of("boats = ['all', 'shore']", "140s", 2.0, gnss);
+}
+
+fn assert_kept_after_a_start_of(boats: &str, next_release_after: &str, sense: f64, gnss: bool) {
     let events = [
         event("at = '0s'", "cut", "boats = ['boat4', 'boat5']"),
         small_release("6MB"),
         event("when = { version = 2, boats = 'boat3', hold = 1.0 }", "heal", ""),
-        event("after = '0s'", "cut", near),
-        event("after = '0s'", "kill", near),
-        event("after = '1s'", "start", near),
-        release("after = '10s'", 3, "").replace("2MB", "6MB"),
+        event("after = '0s'", "cut", NEAR_HALF),
+        event("after = '0s'", "kill", boats),
+        event("after = '1s'", "start", boats),
+        release(&format!("after = '{next_release_after}'"), 3, "").replace("2MB", "6MB"),
         event("after = '60s'", "heal", ""),
         event("after = '50s'", "kill", "boats = 'all'"),
     ];
     let line: Vec<_> = (1..=5).map(|hop| [0.9 * f64::from(hop), 0.0]).collect();
     let is_over = |seed| {
         let head =
-            format!("seed = {seed}\nwarm_up = '3m'\nlimit = '8m'\n[fleet]\npositions = ''\nmodel = '12MB'");
+            format!("seed = {seed}\nwarm_up = '3m'\nlimit = '12m'\n[fleet]\npositions = ''\nmodel = '12MB'");
         let text = format!(
             "{head}\ngnss = {gnss}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}",
             events.concat()
@@ -212,8 +222,7 @@ fn assert_kept_as_two_schedules_meet(sense: f64, gnss: bool) {
 
 #[test]
 fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
-    assert_kept_as_two_schedules_meet(1.0, true);
-    assert_kept_as_two_schedules_meet(1.0, false);
+    assert_kept_as_two_schedules_meet(1.0);
 }
 
 /// Every boat is paused just after it starts, and then joins shore's schedule on a beacon that is seconds old.
@@ -229,14 +238,19 @@ fn a_cap_holds_when_boats_join_on_a_stale_beacon() {
 
 #[test]
 fn a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard() {
-    assert_kept_as_two_schedules_meet(2.0, true);
+    assert_kept_as_two_schedules_meet(2.0);
+}
+
+#[test]
+fn and_between_two_that_different_stations_began() {
+    assert_kept_as_two_new_schedules_meet(true);
 }
 
 /// What is left of journal/bugs/20.52-two-parts-of-a-fleet-break-the-cap.md.
 #[test]
 #[should_panic(expected = "over the cap")]
 fn even_if_nothing_sets_their_computers_clocks() {
-    assert_kept_as_two_schedules_meet(2.0, false);
+    assert_kept_as_two_new_schedules_meet(false);
 }
 
 /// Whether the cap is either refused or kept, with ten boats beside shore and three hops beyond. `rest` carries on from
