@@ -12,5 +12,7 @@
 
 **Cost.** A false schedule can hold a capped boat that is getting nothing for a third of the time, 30 s at a stretch under a cap of 0.5. No format changed.
 
-**Still open.** A boat with no cap, whose only relays have one, is up to two and a half times slower than it should be in the simulator. On real daemons it had 3.75 MB of 6 after 360 s, which is little better than before. `a_boat_with_no_cap_is_fed_by_a_capped_relay` is expected to fail.
+**The other way round.** A boat with no cap, whose only relays have one, now [visits their schedule too](../562-the-caps-slow-cases.md). The test is `a_boat_with_no_cap_is_fed_by_a_capped_relay`.
+
+**Still open.** Behind a relay with the least cap, such a boat still stalled on one seed of four.
 A station with no cap also fills the air of its capped neighbours, as it always did.

@@ -323,9 +323,7 @@ fn capped_boats_are_fed_by_a_shore_that_has_no_cap() {
     assert_not_slowed_by(&["shore"]);
 }
 
-/// An open bug, on about two seeds in three: see journal/bugs/20.32-caps-that-differ.md.
 #[test]
-#[should_panic(expected = "caps that differ held up a delivery")]
 fn a_boat_with_no_cap_is_fed_by_a_capped_relay() {
     assert_not_slowed_by(&["shore", "boat2"]);
 }

@@ -1,14 +1,15 @@
-//! How a capped boat is fed by a schedule that keeps another cap, or none. Caps differ while a config release is staged, and
+//! How a boat is fed by a schedule that keeps another cap, or none. Caps differ while a config release is staged, and
 //! until shore's own file is changed.
 //!
 //! The members of a schedule answer no ask for what it carries, so the boat must join. It joins as a *visitor*, which says what
 //! it lacks, but sends no symbol and tells nobody of the schedule. So no beacon can make a boat outrun its cap.
 //!
-//! A visitor serves nobody, and the schedule may be false. So a visit lasts only while chunks come.
+//! A visitor serves nobody, and the schedule may be false. So a visit lasts only while chunks come. A schedule
+//! that is slower than the boat's own would be is a last resort: the boat leaves no other for it, and leaves it for any other.
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Time};
+use driftnet_base::{Fraction, LEAST_SHARE, MAX_DATAGRAM, Radio, Time};
 
 use crate::Context;
 
@@ -46,9 +47,10 @@ impl Visits {
         self.waiting_since = now;
     }
 
-    /// A boat that `has_a_schedule` leaves it only if it has long brought nothing.
-    pub fn may_begin(&self, cx: &Context, has_a_schedule: bool) -> bool {
-        self.lacking > 0 && cx.now >= self.none_before && (!has_a_schedule || self.is_hungry(cx))
+    /// A boat that `has_a_schedule` leaves it for one with this `duty` only if it has long brought nothing.
+    pub fn may_begin(&self, cx: &Context, has_a_schedule: bool, duty: Fraction) -> bool {
+        let is_free = !has_a_schedule || self.is_hungry(cx) && !is_slower(cx, duty);
+        self.lacking > 0 && cx.now >= self.none_before && is_free
     }
 
     fn is_hungry(&self, cx: &Context) -> bool {
@@ -56,6 +58,13 @@ impl Visits {
     }
 }
 
+/// Whether a schedule with this duty rests for longer than this boat's own would.
+pub(super) fn is_slower(cx: &Context, duty: Fraction) -> bool {
+    duty < cx.radio.duty()
+}
+
+/// A boat with no cap may be visiting a schedule that has the least.
 fn patience(cx: &Context) -> Duration {
-    cx.radio.airtime(MAX_DATAGRAM) * PATIENCE_IN_SYMBOLS
+    let share = if cx.radio.is_capped() { cx.radio.share } else { LEAST_SHARE };
+    Radio { share, ..cx.radio }.airtime(MAX_DATAGRAM) * PATIENCE_IN_SYMBOLS
 }
