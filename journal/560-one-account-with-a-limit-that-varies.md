@@ -1,8 +1,8 @@
 # 560. One account, with a limit that varies
 
 **The problem.** Airtime was in three books, each priced by the config's cap for good: a backlog, which was also the cap on links; an
-account on a capped channel; and a bucket inside unicast, for what a boat on links receives. Probes never asked any of them, and the
-floor's symbols were free beside a schedule. Nothing could slow a running station, as other traffic and an operator's order must.
+account on a capped channel; and a bucket inside unicast, for what a boat on links receives. Probes and the
+floor never asked any of them. Nothing could slow a running station, as other traffic and an operator's order must.
 
 ## The design
 
@@ -30,7 +30,7 @@ We listed the frames of each story's worst ten seconds before changing anything.
 | Bug | Change | Without it | With it |
 |---|---|---|---|
 | 20.54 | A probe's batch is put off up to six times | Story 3200003031, 116 seeds: 13 over 15.5%, at worst 19.1% | None over 15.5% |
-| 20.53, the floor | Its symbols are always charged, and put off up to twice | U3's story, 4 seeds: 18.0 to 19.3%, settled in 4,733 s on average | 17.2 to 18.9% and 4,335 s, with the probe's change too |
+| 20.53, the floor | Its symbols are put off up to twice | U3's story, 4 seeds: 18.0 to 19.3%, settled in 4,733 s on average | 17.2 to 18.9% and 4,335 s, with the probe's change too |
 | 20.55 | Inventories give way for one spacing | 3 seeds of 50 over 20%, at worst 24.2% | 1 of 200, at 21.4% |
 | 20.55 | And each is staggered first | | None of 300 |
 | 20.52 | A first schedule rests by the wall clock | 8 seeds of 12 over 50%, at worst 81% | None of 20 |
@@ -39,6 +39,9 @@ The first two stories no longer broke the cap on these seeds, so those rows show
 
 **A wrong guess.** We thought that giving way would be enough for inventories. But a crowd learns a record from one frame, and thirty boats then listed it within
 200 ms, while the account was still in credit. An account that goes by what is overheard cannot stop frames that are decided on together.
+
+**Another.** At first the floor's symbols were charged beside a schedule too, and gave way there. That made the floor up to three times slower just where a liar had stalled the
+schedule, and `not_with_signed_talk_under_a_cap` failed. The floor already keeps to the spells, which are paid for. U3's figures above are from before that was undone.
 
 **The wall clock.** Two groups that exchange no frame can agree only through something outside the radio. The host's clock sets only where in each second the rests
 fall, and only for a station that knows of no earlier schedule. A wrong clock gives the arbitrary phase that such a schedule always had, so nothing is detected or checked.

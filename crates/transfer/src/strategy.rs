@@ -192,6 +192,8 @@ pub trait Air {
     /// Tells the rest of the node when it can be heard. `None` means at any time.
     fn set_control_slots(&mut self, slots: Option<ControlSlots>);
 
+    fn has_control_slots(&self) -> bool;
+
     /// Holds back hellos and all reports but alarms, until then or until there are control slots.
     fn hush(&mut self, until: Time);
 }

@@ -21,7 +21,7 @@ use super::{limit::Limit, timers};
 /// On a channel, the part of the limit that may be spent. The rest is room for a rollback's burst, and for frames that keep
 /// the radio busy but are not heard, because they are lost, collide, or come from too far off.
 const OF_THE_LIMIT: f64 = 0.35;
-/// A schedule's spells are paid for in advance. Other frames may spend this part of what they leave of the limit.
+/// A schedule's spells, in which all symbols then go, are paid for in advance. Other frames may spend this part of what they leave of the limit.
 const OF_WHAT_SPELLS_LEAVE: f64 = 0.6;
 /// On links, frames may arrive at this many times the pace at which one station may send, which is within the headroom.
 const OF_ONE_SENDERS_PACE: f64 = 1.1;
@@ -32,17 +32,9 @@ const RADIO_QUEUE_FRAMES: u32 = 64;
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
     pub len: usize,
-    pub kind: Kind,
+    pub is_symbol: bool,
     /// A schedule is running here.
     pub has_schedule: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Kind {
-    Talk,
-    Symbol,
-    /// The floor keeps no schedule's rests, so no spell has paid for its symbols.
-    FloorSymbol,
 }
 
 pub(super) struct Account {
@@ -82,7 +74,7 @@ impl Account {
     }
 
     pub fn heard(&mut self, now: Time, charge: Charge) {
-        if charge.kind != Kind::Talk {
+        if charge.is_symbol {
             self.rival_heard_at = Some(now);
         }
         self.charge_shared(now, charge);
@@ -92,7 +84,7 @@ impl Account {
     pub fn sent(&mut self, now: Time, charge: Charge, copies: u32) {
         self.own =
             (self.own.max(now) + self.radio.airtime(charge.len) * copies).min(now + timers::MAX_OWN_DEBT);
-        if charge.kind != Kind::Talk {
+        if charge.is_symbol {
             // A radio that is faster than it says would otherwise seem to fall behind without end.
             self.own = self.own.min(now + self.radio.airtime(MAX_DATAGRAM) * RADIO_QUEUE_FRAMES);
             // Few of a rival's symbols may get through, so it is remembered for a cap's whole window.
@@ -106,19 +98,19 @@ impl Account {
     fn charge_shared(&mut self, now: Time, charge: Charge) {
         let Some(price) = self.shared_price(charge) else { return };
         let (_, most_debt) = savings_and_most_debt(self.radio.kind);
-        let talk = (charge.kind == Kind::Talk).then_some(&mut self.shared_talk);
+        let talk = (!charge.is_symbol).then_some(&mut self.shared_talk);
         for column in iter::once(&mut self.shared).chain(talk).filter(|it| it.ready_at() <= now + most_debt) {
             column.overdraw(now, price);
         }
     }
 
     /// The time in which the shared column earns the frame, unless that is free.
-    fn shared_price(&self, Charge { len, kind, has_schedule }: Charge) -> Option<Duration> {
+    fn shared_price(&self, Charge { len, is_symbol, has_schedule }: Charge) -> Option<Duration> {
         let radio = Some(&self.radio).filter(|it| it.is_capped())?;
         let allowed = match (radio.kind, has_schedule) {
             (RadioKind::Links, _) => return Some(radio.airtime(len).div_f64(OF_ONE_SENDERS_PACE)),
             (RadioKind::Channel, false) => radio.share * OF_THE_LIMIT,
-            (RadioKind::Channel, true) if kind == Kind::Symbol => return None,
+            (RadioKind::Channel, true) if is_symbol => return None,
             (RadioKind::Channel, true) => (radio.share - radio.duty().get()) * OF_WHAT_SPELLS_LEAVE,
         };
         Some(radio.bare_airtime(len).div_f64(allowed))
@@ -165,8 +157,8 @@ mod tests {
 
     use super::*;
 
-    const TALK: Charge = Charge { len: MAX_DATAGRAM, kind: Kind::Talk, has_schedule: false };
-    const SYMBOL: Charge = Charge { kind: Kind::Symbol, ..TALK };
+    const TALK: Charge = Charge { len: MAX_DATAGRAM, is_symbol: false, has_schedule: false };
+    const SYMBOL: Charge = Charge { is_symbol: true, ..TALK };
 
     fn account(kind: RadioKind, bits_per_second: u64, share: f64) -> Account {
         Account::new(Radio { kind, bits_per_second, share })
@@ -212,10 +204,10 @@ mod tests {
     }
 
     #[test]
-    fn spells_pay_for_a_schedules_symbols_but_not_for_the_floors() {
-        let debts = [Kind::Symbol, Kind::FloorSymbol].map(|kind| {
-            let charge = Charge { kind, has_schedule: true, ..TALK };
-            debt_after_a_flood(account(RadioKind::Channel, 2_000_000, 0.5), charge)
+    fn a_schedules_spells_pay_for_symbols_but_not_for_talk() {
+        let debts = [SYMBOL, TALK].map(|charge| {
+            let account = account(RadioKind::Channel, 2_000_000, 0.5);
+            debt_after_a_flood(account, Charge { has_schedule: true, ..charge })
         });
         assert!(debts[0].is_zero() && debts[1] >= CAP_WINDOW, "{debts:?}");
     }

@@ -11,7 +11,7 @@ use driftnet_base::{
 use driftnet_release::{Symbol, Verified};
 
 use super::{
-    account::{Account, Charge, Kind},
+    account::{Account, Charge},
     budget::{Budget, LastFrame},
     census::Census,
     paced::Paced,
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     context::Context,
-    wire::{self, Body, Frame, Message, Unsealed},
+    wire::{self, Message, Unsealed},
 };
 
 /// Bytes in a usual offer, advert or inventory.
@@ -117,7 +117,7 @@ impl Egress {
         if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {
             self.paced.add(class, datagram);
         } else {
-            self.transmit(now, class, Kind::Talk, to, datagram);
+            self.transmit(now, class, to, datagram);
         }
     }
 
@@ -132,7 +132,7 @@ impl Egress {
         let now = cx.now;
         self.saw_symbol(now);
         let datagram = cx.sealer.symbol(chunk, symbol, is_floor);
-        self.transmit(now, Class::Control, kind_of_symbol(is_floor), to, datagram);
+        self.transmit(now, Class::Control, to, datagram);
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
@@ -148,7 +148,7 @@ impl Egress {
     pub fn went_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
         if self.limit() < 1.0 {
             let extra = self.copies(None).max(addresses as u32) - 1;
-            self.account.sent(now, self.charge(len, Kind::Talk), extra);
+            self.account.sent(now, self.charge(len, false), extra);
         }
     }
 
@@ -170,7 +170,7 @@ impl Egress {
         if now >= self.room_for_talk_at()
             && let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours)
         {
-            self.transmit(now, Class::Background, Kind::Talk, Some(to), datagram);
+            self.transmit(now, Class::Background, Some(to), datagram);
         }
     }
 
@@ -180,8 +180,8 @@ impl Egress {
         class == Class::Hello || class.is_urgent() && self.paced.hastens(now, class, airtime)
     }
 
-    fn transmit(&mut self, now: Time, class: Class, kind: Kind, to: Option<BoatId>, datagram: Unsealed) {
-        self.account.sent(now, self.charge(datagram.datagram_size(), kind), self.copies(to));
+    fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {
+        self.account.sent(now, self.charge(datagram.datagram_size(), datagram.is_symbol()), self.copies(to));
         let place = self.frames.partition_point(|&(other, ..)| other <= class);
         self.frames.insert(place, (class, to.filter(|_| self.radio.kind == RadioKind::Links), datagram));
     }
@@ -191,21 +191,15 @@ impl Egress {
     }
 }
 
-fn kind_of_symbol(is_floor: bool) -> Kind {
-    if is_floor { Kind::FloorSymbol } else { Kind::Symbol }
-}
-
 /// The radio's [account](super::account).
 impl Egress {
     /// Call for each frame that is heard.
-    pub fn heard(&mut self, now: Time, frame: &Frame) {
-        let kind =
-            if let Body::Symbol(..) = frame.body { kind_of_symbol(frame.is_floor) } else { Kind::Talk };
-        self.account.heard(now, self.charge(frame.body.datagram_size(), kind));
+    pub fn heard(&mut self, now: Time, len: usize, is_symbol: bool) {
+        self.account.heard(now, self.charge(len, is_symbol));
     }
 
-    fn charge(&self, len: usize, kind: Kind) -> Charge {
-        Charge { len, kind, has_schedule: self.slots.is_some() }
+    fn charge(&self, len: usize, is_symbol: bool) -> Charge {
+        Charge { len, is_symbol, has_schedule: self.slots.is_some() }
     }
 
     /// The share of the radio's time that deliveries may take just now.

@@ -210,6 +210,10 @@ impl Air for Sender<'_> {
         self.egress.set_control_slots(slots);
     }
 
+    fn has_control_slots(&self) -> bool {
+        self.egress.has_control_slots()
+    }
+
     fn hush(&mut self, until: Time) {
         self.egress.hushed_until = until;
     }

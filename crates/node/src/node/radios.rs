@@ -43,7 +43,7 @@ impl Node {
         self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
         self.interfaces[place].heard_at = Some(now);
-        self.interfaces[place].egress.heard(now, frame);
+        self.interfaces[place].egress.heard(now, len, is_symbol);
         self.tell_strategy(place, Input::Frame { from, len, is_symbol });
         match &frame.body {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {

@@ -140,7 +140,8 @@ impl Turns {
             if turn.send_at > cx.now {
                 return;
             }
-            if turn.giving_way.puts_off(cx, MAX_PUT_OFF) {
+            // Beside a schedule the floor keeps to its spells, which are paid for.
+            if !cx.air.has_control_slots() && turn.giving_way.puts_off(cx, MAX_PUT_OFF) {
                 turn.pause(cx, Duration::ZERO, 1);
                 continue;
             }

@@ -90,6 +90,10 @@ impl Air for Sparing<'_> {
         self.air.period(class, len)
     }
 
+    fn has_control_slots(&self) -> bool {
+        self.air.has_control_slots()
+    }
+
     fn hush(&mut self, until: Time) {
         self.air.hush(until);
     }

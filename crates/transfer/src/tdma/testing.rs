@@ -225,6 +225,10 @@ impl Air for Sent {
         seconds(1)
     }
 
+    fn has_control_slots(&self) -> bool {
+        false
+    }
+
     fn hush(&mut self, _: Time) {}
 
     fn set_control_slots(&mut self, _: Option<ControlSlots>) {}
