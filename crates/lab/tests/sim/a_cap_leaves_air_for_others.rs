@@ -180,26 +180,38 @@ fn two_schedules_that_meet_do_not_run_side_by_side() {
     assert_eq!(over, 0, "of 12 were over the cap");
 }
 
+const NEAR_HALF: &str = "boats = ['shore', 'boat1', 'boat2']";
+
 /// A line is cut in two. Its near half starts again, and so forgets when the far half rests. They meet amid two releases.
 fn assert_kept_as_two_schedules_meet(sense: f64) {
-    let near = "boats = ['shore', 'boat1', 'boat2']";
+    assert_kept_after_a_start_of(NEAR_HALF, "10s", sense, true);
+}
+
+/// Both halves start again, so each rests by a different station's wall clock. The far one is slower to begin.
+fn assert_kept_as_two_new_schedules_meet(gnss: bool) {
+    assert_kept_after_a_start_of("boats = ['all', 'shore']", "140s", 2.0, gnss);
+}
+
+fn assert_kept_after_a_start_of(boats: &str, next_release_after: &str, sense: f64, gnss: bool) {
     let events = [
         event("at = '0s'", "cut", "boats = ['boat4', 'boat5']"),
         small_release("6MB"),
         event("when = { version = 2, boats = 'boat3', hold = 1.0 }", "heal", ""),
-        event("after = '0s'", "cut", near),
-        event("after = '0s'", "kill", near),
-        event("after = '1s'", "start", near),
-        release("after = '10s'", 3, "").replace("2MB", "6MB"),
+        event("after = '0s'", "cut", NEAR_HALF),
+        event("after = '0s'", "kill", boats),
+        event("after = '1s'", "start", boats),
+        release(&format!("after = '{next_release_after}'"), 3, "").replace("2MB", "6MB"),
         event("after = '60s'", "heal", ""),
         event("after = '50s'", "kill", "boats = 'all'"),
     ];
     let line: Vec<_> = (1..=5).map(|hop| [0.9 * f64::from(hop), 0.0]).collect();
     let is_over = |seed| {
         let head =
-            format!("seed = {seed}\nwarm_up = '3m'\nlimit = '8m'\n[fleet]\npositions = ''\nmodel = '12MB'");
-        let text =
-            format!("{head}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}", events.concat());
+            format!("seed = {seed}\nwarm_up = '3m'\nlimit = '12m'\n[fleet]\npositions = ''\nmodel = '12MB'");
+        let text = format!(
+            "{head}\ngnss = {gnss}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}",
+            events.concat()
+        );
         let scenario = Scenario::parse(&text, common::chart(&line)).unwrap();
         let share = sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap();
         assert!(share < 0.92, "{share} is more than the spells of two schedules");
@@ -224,11 +236,21 @@ fn a_cap_holds_when_boats_join_on_a_stale_beacon() {
     assert!(!any_fails(40, is_over), "over the cap");
 }
 
-/// An open bug: see journal/bugs/20.52-two-parts-of-a-fleet-break-the-cap.md.
 #[test]
-#[should_panic(expected = "over the cap")]
 fn a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard() {
     assert_kept_as_two_schedules_meet(2.0);
+}
+
+#[test]
+fn and_between_two_that_different_stations_began() {
+    assert_kept_as_two_new_schedules_meet(true);
+}
+
+/// What is left of journal/bugs/20.52-two-parts-of-a-fleet-break-the-cap.md.
+#[test]
+#[should_panic(expected = "over the cap")]
+fn even_if_nothing_sets_their_computers_clocks() {
+    assert_kept_as_two_new_schedules_meet(false);
 }
 
 /// Whether the cap is either refused or kept, with ten boats beside shore and three hops beyond. `rest` carries on from
@@ -301,9 +323,7 @@ fn capped_boats_are_fed_by_a_shore_that_has_no_cap() {
     assert_not_slowed_by(&["shore"]);
 }
 
-/// An open bug, on about two seeds in three: see journal/bugs/20.32-caps-that-differ.md.
 #[test]
-#[should_panic(expected = "caps that differ held up a delivery")]
 fn a_boat_with_no_cap_is_fed_by_a_capped_relay() {
     assert_not_slowed_by(&["shore", "boat2"]);
 }

@@ -67,7 +67,7 @@ impl Transfer {
         let Self { strategy, counters, vouching, rng } = self;
         let position = cx.position();
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
-        let (now, id) = (cx.now, cx.id);
+        let (now, id, wall_clock_lead) = (cx.now, cx.id, cx.wall_clock_lead);
         let spells = interface.yielding.spells;
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
@@ -81,6 +81,7 @@ impl Transfer {
                 spells,
                 position,
                 is_wary,
+                wall_clock_lead,
                 rng,
                 neighbours,
                 chunks,
@@ -178,7 +179,15 @@ impl Air for Sender<'_> {
     }
 
     fn room_at(&self) -> Time {
-        self.egress.room_for_a_pull_at(self.cx.now)
+        self.egress.room_at(self.cx.now)
+    }
+
+    fn limit(&self) -> f64 {
+        self.egress.limit()
+    }
+
+    fn leave_room(&mut self, share: f64) {
+        self.egress.leave_room(share);
     }
 
     fn clear_at(&self) -> Time {
@@ -199,6 +208,10 @@ impl Air for Sender<'_> {
 
     fn set_control_slots(&mut self, slots: Option<ControlSlots>) {
         self.egress.set_control_slots(slots);
+    }
+
+    fn has_control_slots(&self) -> bool {
+        self.egress.has_control_slots()
     }
 
     fn hush(&mut self, until: Time) {

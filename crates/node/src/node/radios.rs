@@ -70,6 +70,12 @@ impl Node {
         self.interfaces[place].egress.went_to_everyone(now, len, addresses);
     }
 
+    /// Keeps deliveries on every radio to a share of the air that an operator has ordered, or with `None` ends that order.
+    /// A share of 1 leaves other traffic no room, and no share lifts `radio.share`.
+    pub fn limit_deliveries(&mut self, share: Option<f64>) {
+        self.interfaces.iter_mut().for_each(|interface| interface.egress.obey(share));
+    }
+
     pub(super) fn place_of(&self, radio: RadioNumber) -> usize {
         self.interfaces.place_of(radio).expect("a driver names only the radios in the node's settings")
     }

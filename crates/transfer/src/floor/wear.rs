@@ -66,6 +66,14 @@ impl Air for Sparing<'_> {
         self.air.room_at()
     }
 
+    fn limit(&self) -> f64 {
+        self.air.limit()
+    }
+
+    fn leave_room(&mut self, share: f64) {
+        self.air.leave_room(share);
+    }
+
     fn clear_at(&self) -> Time {
         self.air.clear_at()
     }
@@ -80,6 +88,10 @@ impl Air for Sparing<'_> {
 
     fn period(&self, class: Class, len: usize) -> Duration {
         self.air.period(class, len)
+    }
+
+    fn has_control_slots(&self) -> bool {
+        self.air.has_control_slots()
     }
 
     fn hush(&mut self, until: Time) {

@@ -134,6 +134,7 @@ impl World {
             spells: *spells,
             position: None,
             is_wary: *is_wary,
+            wall_clock_lead: None,
             rng,
             neighbours,
             chunks: delta,
@@ -174,6 +175,7 @@ pub(crate) struct Sent(pub Vec<Payload>, pub SymbolAir);
 pub(crate) struct SymbolAir {
     pub sent: u32,
     pub room_at: Time,
+    pub limit: Option<f64>,
     pub clear_at: Time,
 }
 
@@ -199,6 +201,14 @@ impl Air for Sent {
         self.1.room_at
     }
 
+    fn limit(&self) -> f64 {
+        self.1.limit.unwrap_or(1.0)
+    }
+
+    fn leave_room(&mut self, share: f64) {
+        self.1.limit = Some(share);
+    }
+
     fn clear_at(&self) -> Time {
         self.1.clear_at
     }
@@ -213,6 +223,10 @@ impl Air for Sent {
 
     fn period(&self, _: Class, _: usize) -> Duration {
         seconds(1)
+    }
+
+    fn has_control_slots(&self) -> bool {
+        false
     }
 
     fn hush(&mut self, _: Time) {}

@@ -15,7 +15,7 @@
 //! decides, because only it knows what its other providers are sending. So no chunk is sent to a boat twice.
 //!
 //! - Providing: `needs` (who needs what), `offers` (whom to feed), `uploads` and `upload` (what to send), and `window`,
-//!   `pipe`, `coasting` and `beat` (when to send it).
+//!   `pipe`, `queue`, `coasting` and `beat` (when to send it).
 //! - Receiving: `prompts` (finding providers), `downloads` and `download` (orders and receipts), and `shortfall`.
 
 mod beat;
@@ -28,6 +28,7 @@ mod needs;
 mod offers;
 mod pipe;
 mod prompts;
+mod queue;
 mod round_trip;
 mod shortfall;
 mod timers;
@@ -92,8 +93,9 @@ struct Unicast {
 
 impl Strategy for Unicast {
     fn handle(&mut self, cx: &mut Context, input: Input) {
+        let cx = &mut cx.within_limit();
         match input {
-            Input::Frame { len, .. } => self.downloads.count_frame(cx, len),
+            Input::Frame { .. } => {}
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
             }
@@ -114,6 +116,7 @@ impl Strategy for Unicast {
     }
 
     fn poll(&mut self, cx: &mut Context) {
+        let cx = &mut cx.within_limit();
         self.downloads.poll(cx);
         if self.downloads.take_stranded() || cx.now >= self.call_at {
             self.call(cx);

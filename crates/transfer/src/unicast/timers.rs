@@ -36,9 +36,8 @@ pub(super) const MIN_TIME_PER_SYMBOL: Duration = millis(150);
 pub(super) const ORDER_HORIZON: Duration = seconds(1);
 /// The time between symbols that is assumed until some have come.
 pub(super) const INITIAL_SYMBOL_GAP: Duration = millis(40);
-/// Under a cap, a boat delays its receipts once it has been sent too much for this long.
-pub(super) const OVERLOAD_TOLERANCE: Duration = millis(500);
-/// Anyone can overload a boat with frames, so that delay is too short for either end of a feed to give up.
+/// A boat that is sent more than its limit delays its receipts. Anyone can overload it, so the delay is too short for
+/// either end of a feed to give up.
 pub(super) const MAX_RECEIPT_DELAY: Duration = millis(900);
 
 // Providing.
@@ -49,6 +48,8 @@ pub(super) const LATE_RECEIPT_MARGIN: Duration = millis(60);
 pub(super) const PROBE_MARGIN: Duration = millis(20);
 /// A burst of paced symbols may always last this long, since a timer could not keep up with shorter ones.
 pub(super) const MIN_BURST: Duration = millis(2);
+/// The radio's queue is reviewed at most this often, which is time for several receipts.
+pub(super) const QUEUE_REVIEW_INTERVAL: Duration = millis(200);
 /// A coasting provider wakes no more often than this.
 pub(super) const MIN_COASTING_INTERVAL: Duration = millis(1);
 /// No offer waits this long for the radio, so a beat that seems further behind comes from another clock.
