@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BoatId, Diagnosis, Licence, Public, Roster, Secret, Stamp, TrackName, Trust, Verified, VerifyError,
-    Version, role,
+    Version,
+    reach::{self, RadioReach},
+    role,
     signed::{self, Statement, Tracked, kind},
 };
 
@@ -38,6 +40,9 @@ pub struct Report {
     pub position: Option<Position>,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,
+    /// Empty if the boat has one radio. It travels at the end of `neighbours`.
+    #[serde(skip)]
+    pub radios: Vec<RadioReach>,
     /// The latest missing-report list that it had heard, which proves the report to be no older than that. An answer to
     /// a [`Question`](crate::Question) names that instead.
     pub stamp: Stamp,
@@ -180,6 +185,7 @@ impl Report {
             hops: 1,
             position: None,
             neighbours: Vec::new(),
+            radios: Vec::new(),
             stamp: Stamp::default(),
             diagnosis: Diagnosis::default(),
         }
@@ -215,6 +221,7 @@ impl Report {
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
         let mut report = self.clone();
         report.health.last_ran = self.state.running.and(self.health.bound_for).or(self.health.last_ran);
+        report.neighbours.extend(reach::as_neighbour(&self.radios));
         let size =
             signed::size(&report) + if self.track.is_default() { 0 } else { 1 + self.track.as_str().len() };
         let measured =
@@ -232,6 +239,7 @@ impl Report {
         }
         let (track, mut report) = Self::peek_on(bytes)?;
         report.health.bound_for = report.health.last_ran.take_if(|_| report.state.running.is_some());
+        report.radios = reach::take_from(&mut report.neighbours);
         report.health.measurements.check().map_err(VerifyError::Invalid)?;
         Ok(Self { track, ..report })
     }

@@ -8,13 +8,13 @@ use std::{
 };
 
 use driftnet_base::Time;
-use driftnet_node::Ledgers;
+use driftnet_node::{Ledgers, Radio};
 use driftnet_release::{BoatId, Part, Stamp, TrackName};
 
 use crate::{
     alerts::Troubles,
     context::{Conclusion, Context, TrackFacts},
-    delivery::{Delivery, Tracker, forecast},
+    delivery::{Delivery, Tracker, forecast, radios},
     log::AuditAction,
     reports::ReportTable,
     rollout::Judging,
@@ -125,6 +125,14 @@ impl Track {
         self.tracker.as_ref().map(|tracker| &tracker.delivery)
     }
 
+    /// `None` if shore has only one radio.
+    pub fn radios_as_one(&self, cx: &Context) -> Option<Radio> {
+        let own = Some(Vec::from_iter(cx.node.radios())).filter(|own| own.len() > 1)?;
+        let boats = self.facts(cx).roster().boats;
+        let reported = boats.iter().filter_map(|boat| Some(&self.reports.report(boat.id)?.radios[..]));
+        Some(radios::as_one(&own, reported))
+    }
+
     /// Follows that delivery. Returns how long it took, for later forecasts to go by.
     pub fn follow_delivery(&mut self, cx: &Context) -> Option<Conclusion> {
         let (track, now) = (TrackFacts::new(cx, self.name, &self.reports), cx.now);
@@ -139,7 +147,7 @@ impl Track {
             Some((track.reports.report(boat.id)?, track.reports.silence(boat.id, now)?.as_secs_f64()))
         });
         let is_logged = track.state.releases.of(version).is_some_and(|facts| facts.is_delivered);
-        let (past, radio) = (&track.state.deliveries, cx.node.radio());
+        let (past, radio) = (&track.state.deliveries, self.radios_as_one(cx).unwrap_or(cx.node.radio()));
         let tracker = self.tracker.get_or_insert_with(|| match is_logged {
             true => Tracker::of_finished(version, now),
             false => Tracker::new(version, now, forecast::by_history(radio, past, delta.len)),

@@ -99,6 +99,7 @@ pub(crate) fn report() -> Bytes {
         health: Health::default(),
         hops: 1,
         neighbours: vec![],
+        radios: vec![],
         stamp: Stamp::default(),
         diagnosis: Default::default(),
         download_ms: 1000,

@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::{
     diagnosis,
     overview::{Facts, Tone},
+    radios,
     unreverted::Unreverted,
     words,
 };
@@ -26,6 +27,8 @@ pub struct Boat<'a> {
     pub state: String,
     /// Why the boat is stuck.
     pub why: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub radio_trouble: Option<String>,
     tone: Tone,
     /// The place of `tone` in the order of worry.
     rank: u8,
@@ -92,6 +95,7 @@ impl<'a> Boat<'a> {
                 state
             },
             why: diagnosis::why(view),
+            radio_trouble: radios::of_boat(view),
             tone: Tone::Unheard,
             rank: 0,
             daemon: diagnosis::daemon(view),
@@ -138,7 +142,7 @@ impl<'a> Boat<'a> {
             (self.awaited, "awaited"),
         ];
         let flags = flags.into_iter().filter_map(|(is_so, word)| is_so.then_some(word));
-        let said = self.why.iter().chain(&self.labels).map(String::as_str);
+        let said = self.why.iter().chain(&self.radio_trouble).chain(&self.labels).map(String::as_str);
         let words: Vec<_> = [self.name, &self.state].into_iter().chain(said).chain(flags).collect();
         words.join(", ").to_lowercase()
     }

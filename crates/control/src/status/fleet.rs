@@ -50,7 +50,7 @@ impl Display for Overview<'_> {
             .chain(self.verdict.as_deref());
         lines.into_iter().try_for_each(|line| writeln!(f, "{line}"))?;
         self.health.grounds.iter().chain(&self.health.lists).try_for_each(|line| writeln!(f, "  {line}"))?;
-        self.instructions.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        self.instructions.iter().chain(&self.radios).try_for_each(|line| writeln!(f, "{line}"))?;
         let troubles: Vec<_> =
             self.boats.iter().filter_map(|boat| Some((boat.name, boat.why.as_ref()?))).collect();
         troubles
@@ -84,7 +84,7 @@ impl Display for Boats<'_> {
                 f,
                 "\n{name:width$}  {heard:>10}  {daemon:>6}  {hops:>4}  {held:>4}  {score:>6}  {state}"
             )?;
-            boat.why.iter().try_for_each(|why| write!(f, "; {why}"))?;
+            boat.why.iter().chain(&boat.radio_trouble).try_for_each(|why| write!(f, "; {why}"))?;
             super::instructions::of_boat(boat.view).try_for_each(|text| write!(f, "; {text}"))?;
             boat.labels.iter().try_for_each(|labels| write!(f, " [{labels}]"))?;
         }

@@ -27,6 +27,8 @@ pub struct Overview<'a> {
     pub may_be_old: bool,
     /// One sentence for each of several shores, and one for any gateways.
     pub shores: Vec<String>,
+    /// A line for each radio, if any boat has several.
+    pub radios: Vec<String>,
     /// Sentences on shore's holds, and on the logs that it awaits.
     pub instructions: Vec<String>,
     /// The newest rollback, until the fleet is sent on to a newer version.
@@ -113,6 +115,7 @@ impl<'a> Overview<'a> {
             caveats: caveats(fleet),
             may_be_old: fleet.may_be_old.is_some(),
             shores: super::shores::lines(fleet),
+            radios: super::radios::lines_of_fleet(fleet),
             instructions: super::instructions::lines(fleet),
             headline: Headline::new(&facts, subject),
             progress: headline::progress(&facts),

@@ -1,6 +1,8 @@
-//! A station's own radios, in words.
+//! A station's own radios, and at shore the boats', in words.
 
-use driftnet_node::RadioStatus;
+use driftnet_node::{RadioNumber, RadioStatus};
+use driftnet_release::Earshot;
+use driftnet_shore::{BoatView, FleetView};
 
 use super::{StationStatus, words};
 
@@ -18,7 +20,7 @@ fn describe(radio: &RadioStatus) -> String {
 }
 
 /// What is wrong with the station's radios, which the others would otherwise hide.
-pub fn troubles(StationStatus { status, traffic_by_radio, .. }: &StationStatus) -> Vec<String> {
+fn troubles(StationStatus { status, traffic_by_radio, .. }: &StationStatus) -> Vec<String> {
     let mut troubles = Vec::new();
     for &RadioStatus { number, neighbours, silent_for_s, strays, .. } in &status.radios {
         if traffic_by_radio.iter().any(|it| it.radio == number && !it.is_open) {
@@ -39,4 +41,52 @@ pub fn troubles(StationStatus { status, traffic_by_radio, .. }: &StationStatus) 
         }
     }
     troubles
+}
+
+/// The boats that have one radio, by their reports.
+pub struct Fitted<'a> {
+    pub radio: RadioNumber,
+    pub boats: usize,
+    /// The names of those that hear nobody on it.
+    pub alone: Vec<&'a str>,
+}
+
+/// Empty unless some boat has several radios.
+pub fn in_the_fleet(fleet: &FleetView) -> Vec<Fitted<'_>> {
+    let is_known =
+        |&radio: &RadioNumber| fleet.boats.iter().flat_map(|it| &it.radios).any(|it| it.radio == radio);
+    let fitted = |radio| {
+        let has_it = |boat: &&BoatView| {
+            boat.radios.iter().any(|it| it.radio == radio)
+                || radio == RadioNumber::FIRST && boat.report.is_some()
+        };
+        let alone = fleet.boats.iter().filter(|boat| unheard(boat).any(|it| it == radio));
+        let alone = alone.map(|boat| &*boat.name).collect();
+        Fitted { radio, boats: fleet.boats.iter().filter(has_it).count(), alone }
+    };
+    RadioNumber::all().filter(is_known).map(fitted).collect()
+}
+
+/// A sentence or two for each radio.
+pub fn lines_of_fleet(fleet: &FleetView) -> Vec<String> {
+    let heard = fleet.boats.iter().filter(|boat| boat.report.is_some()).count();
+    let line = |Fitted { radio, boats, alone }| {
+        let count =
+            format!("Radio {radio} is on {boats} of the {} that shore has heard.", words::boats(heard));
+        match alone.is_empty() {
+            true => count,
+            false => format!("{count} It has no neighbours on {}.", words::names(alone.into_iter())),
+        }
+    };
+    in_the_fleet(fleet).into_iter().map(line).collect()
+}
+
+/// `None` unless the boat has several radios, and hears nobody on one of them.
+pub fn of_boat(boat: &BoatView) -> Option<String> {
+    let unheard = Vec::from_iter(unheard(boat).map(|radio| format!("radio {radio}")));
+    (!unheard.is_empty()).then(|| format!("no neighbours on {}", unheard.join(" or ")))
+}
+
+fn unheard(boat: &BoatView) -> impl Iterator<Item = RadioNumber> {
+    boat.radios.iter().filter(|it| it.reach == Earshot::Nobody).map(|it| it.radio)
 }

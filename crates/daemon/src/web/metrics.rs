@@ -7,6 +7,7 @@ use driftnet_control::{
     status::{
         Boat, Overview, StationStatus, by_version, diagnosis,
         news::{self, News},
+        radios::{self, Fitted},
     },
 };
 use driftnet_node::{RadioStatus, ReleaseStatus, Status, Stop};
@@ -29,6 +30,7 @@ pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
             radio(out, traffic);
             each_radio(out, &status.radios, traffic_by_radio);
             fleet.iter().for_each(|fleet| shores(out, fleet));
+            fleet.iter().for_each(|fleet| fleets_radios(out, fleet));
         }
         if let Some((fleet, overview)) = fleet.as_ref().zip(overview.as_ref()) {
             let is_own = |alert: &&Alert| fleet.track.is_default() || alert.is_about_a_track();
@@ -132,6 +134,18 @@ fn each_radio(out: &mut Metrics, radios: &[RadioStatus], traffic: &[RadioTraffic
         "Bytes received on the radio",
         "radio",
         each(|it| it.received_bytes),
+    );
+}
+
+fn fleets_radios(out: &mut Metrics, fleet: &FleetView) {
+    let fitted = radios::in_the_fleet(fleet);
+    let each = |count: fn(&Fitted) -> usize| fitted.iter().map(move |it| (it.radio, count(it) as u64));
+    out.gauges("fleet_radios", "Boats that have the radio, if any has several", "radio", each(|it| it.boats));
+    out.gauges(
+        "fleet_radios_alone",
+        "Boats that hear nobody on the radio",
+        "radio",
+        each(|it| it.alone.len()),
     );
 }
 

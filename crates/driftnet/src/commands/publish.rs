@@ -301,7 +301,8 @@ impl Publish {
 impl Past {
     fn forecast(&self, version: Version, base: Option<&Release>, delta: &Delta) -> Forecast {
         let deliveries = self.fleet.as_ref().map_or(&[][..], |fleet| &fleet.history.deliveries);
-        Forecast::new(version, base.map(|it| it.version), delta, self.radio, deliveries)
+        let radio = self.fleet.as_ref().and_then(|fleet| fleet.radios_as_one).unwrap_or(self.radio);
+        Forecast::new(version, base.map(|it| it.version), delta, radio, deliveries)
     }
 }
 

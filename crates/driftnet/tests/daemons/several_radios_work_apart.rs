@@ -2,20 +2,21 @@
 
 use std::net::{SocketAddrV4, UdpSocket};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::{harbour::Harbour, stations_can_be_watched::http};
+use crate::{browser::Browser, harbour::Harbour, stations_can_be_watched::http};
 
 /// No station has this name, so a radio that lists only it hears nobody.
 const NOBODY: &str = "";
 
-fn address(harbour: &Harbour, station: &str, radio: u16) -> SocketAddrV4 {
+pub fn address(harbour: &Harbour, station: &str, radio: u16) -> SocketAddrV4 {
     let first = harbour.address(if station == NOBODY { "shore" } else { station });
     SocketAddrV4::new(*first.ip(), first.port() + 100 * if station == NOBODY { 5 } else { radio - 1 })
 }
 
 /// Each radio reaches the same radio of these stations. `more` goes under `[radio]`.
-fn fit(harbour: &Harbour, station: &str, reached: [&[&str]; 2], more: &str) {
+pub fn fit(harbour: &Harbour, station: &str, reached: [&[&str]; 2], more: &str) {
     let keys = |radio: u16| {
         let others = reached[usize::from(radio - 1)].iter().map(|it| address(harbour, it, radio).to_string());
         let (bind, neighbours) = (address(harbour, station, radio), Vec::from_iter(others));
@@ -68,6 +69,51 @@ fn a_fleet_that_only_its_radios_together_connect_is_served() {
             .iter()
             .all(|it| page.contains(&format!("radio_neighbours{it}")))
     });
+}
+
+#[test]
+fn shore_shows_which_boat_hears_nobody_on_a_radio() {
+    let mut harbour = Harbour::new(&["ada", "bo", "cy"]);
+    fit(&harbour, "shore", [&["ada"], &["ada"]], "");
+    fit(&harbour, "ada", [&["shore", "bo"], &["shore"]], "");
+    fit(&harbour, "bo", [&["ada", "cy"], &[NOBODY]], "");
+    harbour.start_all();
+    let line = "Radio 2 is on 2 of the 3 boats that shore has heard. It has no neighbours on bo.";
+    harbour.wait_until(line, || harbour.at_shore("status").contains(line));
+    assert!(harbour.at_shore("status --boats").contains("no neighbours on radio 2"));
+    let boats = &harbour.status("shore")["fleet"]["boats"];
+    assert!(boats[1]["report"]["neighbours"].as_array().unwrap().iter().all(|it| it.as_u64() <= Some(3)));
+    harbour.wait_until("the metrics count it", || {
+        http(&harbour, "shore", "GET /metrics", "", "").contains("fleet_radios_alone{radio=\"2\"} 1")
+    });
+    let Some(browser) = Browser::open(&harbour) else { return };
+    browser.wait_for("body", line);
+    browser.wait_for("#sea", "A boat in a box has a radio with no neighbours");
+}
+
+#[test]
+fn the_forecast_adds_a_radio_once_the_boats_have_it() {
+    let mut harbour = Harbour::new(&["ada"]);
+    fit(&harbour, "shore", [&["ada"], &["ada"]], "");
+    harbour.start_all();
+    harbour.write_model_with_head(2, 8_000_000);
+    let forecast = |harbour: &Harbour| {
+        let said = harbour.at_shore("publish model2 --dry-run --json");
+        serde_json::from_str::<Value>(&said).unwrap()["delivery_s"].as_f64().unwrap()
+    };
+    let boat = |harbour: &Harbour| harbour.status("shore")["fleet"]["boats"][0].take();
+    harbour.wait_until("the boat has reported", || !boat(&harbour)["report"].is_null());
+    let on_one = forecast(&harbour);
+
+    harbour.stop("ada", Signal::TERM);
+    fit(&harbour, "ada", [&["shore"], &["shore"]], "");
+    harbour.start("ada");
+    harbour.wait_until("it has reported both radios", || {
+        let radios = &boat(&harbour)["radios"];
+        [0, 1].into_iter().all(|place| radios[place]["reach"] == "shoreward")
+    });
+    let on_two = forecast(&harbour);
+    assert!((0.45..0.6).contains(&(on_two / on_one)), "{on_one} s, and then {on_two} s");
 }
 
 #[test]
@@ -128,7 +174,7 @@ fn the_last_config_that_worked_has_every_radio() {
     fit(&harbour, "ada", [&[NOBODY], &["shore"]], "");
     harbour.start("ada");
     harbour.wait_until("the copy is kept", || harbour.path("ada/second/driftnet.toml").exists());
-    harbour.stop("ada", rustix::process::Signal::TERM);
+    harbour.stop("ada", Signal::TERM);
     std::fs::write(harbour.path("ada/driftnet.toml"), "[radios.2").unwrap();
     harbour.start_all();
     wait_for_neighbours(&harbour, "shore", [0, 1]);

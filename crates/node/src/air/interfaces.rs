@@ -6,6 +6,7 @@
 use std::ops::{Deref, DerefMut};
 
 use driftnet_base::{BoatId, Neighbour, Radio, RadioNumber, UNREACHABLE};
+use driftnet_release::{Earshot, RadioReach};
 
 use super::Interface;
 use crate::context::Context;
@@ -90,6 +91,19 @@ impl Interfaces {
 
     pub fn has_neighbours(&self) -> bool {
         self.all.iter().any(|it| it.neighbours.count() > 0)
+    }
+
+    /// What a report says of the radios, which is nothing if there is only one.
+    pub fn reach(&self) -> Vec<RadioReach> {
+        let of = |Interface { number, neighbours, .. }: &Interface| {
+            let reach = match neighbours.count() {
+                0 => Earshot::Nobody,
+                _ if neighbours.direct_hops() > neighbours.hops() => Earshot::Neighbours,
+                _ => Earshot::Shoreward,
+            };
+            RadioReach { radio: *number, reach }
+        };
+        if self.all.len() > 1 { self.each(of) } else { Vec::new() }
     }
 
     /// The frame key has been replaced, so each neighbour must show that it has the new one.

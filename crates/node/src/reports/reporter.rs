@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff};
 use driftnet_release::{
-    Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
+    Diagnosis, Health, RadioReach, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
 };
 use driftnet_store::Job;
@@ -98,6 +98,7 @@ struct News {
 
 /// What a report would say if it were written now, but for its measurements.
 struct Draft<'a> {
+    radios: Vec<RadioReach>,
     state: State,
     health: Health,
     logbook: &'a mut Logbook,
@@ -177,7 +178,8 @@ impl Reporter {
         (state, health): (State, Health),
     ) {
         let interface = interfaces.homeward();
-        let mut draft = Draft { state, health, logbook: &mut monitor.logbook, ledger };
+        let mut draft =
+            Draft { radios: interfaces.reach(), state, health, logbook: &mut monitor.logbook, ledger };
         if let Some(list) = router.flood.list().filter(|list| list.stamp != self.clock_from) {
             self.clock_from = list.stamp;
             draft.logbook.set_clock(cx.now, Clock(list.clock));
@@ -414,6 +416,7 @@ impl Reporter {
             hops: interface.neighbours.hops(),
             position: cx.position(),
             neighbours: named_neighbours(cx, interface),
+            radios: draft.radios.clone(),
             stamp,
             diagnosis: if has_line { diagnosis } else { diagnosis.without_line() },
         };

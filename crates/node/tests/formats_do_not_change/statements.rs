@@ -46,6 +46,7 @@ fn report() -> Report {
         },
         hops: 5,
         neighbours: vec![BoatId(2), BoatId(900)],
+        radios: Vec::new(),
         stamp: STAMP,
         diagnosis: Diagnosis {
             daemon: [1, 2, 3],

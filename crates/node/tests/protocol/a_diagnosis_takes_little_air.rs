@@ -115,6 +115,9 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
         },
         hops: 1,
         neighbours: vec![BoatId(u16::MAX); 3],
+        radios: driftnet_node::RadioNumber::all()
+            .map(|radio| RadioReach { radio, reach: Earshot::Shoreward })
+            .collect(),
         stamp: Stamp { number: u32::MAX, shore_boot: 0 },
         diagnosis: failing(&"x".repeat(1000)),
     };

@@ -5,6 +5,7 @@
 
 pub mod forecast;
 mod pace;
+pub(crate) mod radios;
 mod range;
 
 use std::collections::BTreeMap;

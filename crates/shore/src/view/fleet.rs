@@ -1,7 +1,9 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
-use driftnet_node::{transfer::USUAL_HOPS, wire::UNREACHABLE};
-use driftnet_release::{BoatId, Label, Report, Score, Selection, State, TrackName, Version, Waiting};
+use driftnet_node::{Radio, transfer::USUAL_HOPS, wire::UNREACHABLE};
+use driftnet_release::{
+    BoatId, Label, RadioReach, Report, Score, Selection, State, TrackName, Version, Waiting,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ShoreView;
@@ -36,6 +38,9 @@ pub struct FleetView {
     pub trial: Option<TrialView>,
     /// The delivery of the newest live release, unless that is the factory's.
     pub delivery: Option<Delivery>,
+    /// If shore has several radios: one that is as quick as all those that span the fleet. Forecasts go by it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub radios_as_one: Option<Radio>,
     /// Every boat that runs the track, or has lost its label and may still run a rolled-back version of it.
     pub boats: Vec<BoatView>,
     /// The revoked boats that may still run a rolled-back version. Shore takes no report from them.
@@ -136,6 +141,9 @@ pub struct BoatView {
     /// The boat's latest report since shore started, and how old that is at least.
     pub report: Option<Report>,
     pub heard_s_ago: Option<u64>,
+    /// What that report says of its radios, if it has several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub radios: Vec<RadioReach>,
     /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
     pub is_current: bool,
     /// The state in its latest report that names a model, and how many seconds old that is at least.
@@ -237,6 +245,7 @@ mod tests {
             is_lost: false,
             unhealthy: false,
             baseline: None,
+            radios: Vec::new(),
             is_current: true,
             last_ran: None,
             rolled_back_stages: Vec::new(),

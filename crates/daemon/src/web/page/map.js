@@ -64,7 +64,8 @@ function layOut() {
   else askForLayout();
   const guessed = layout?.guessed ? ` ${count(layout.guessed)} with no position drawn among their neighbours.` : "";
   const source = layout ? `Positions as last reported: north up, ${extent[0].toFixed(1)} km across.` : "Drawn from who hears whom, not from positions.";
-  fill($("#sea > p"), `${source}${guessed} Scroll to zoom, double-click to see all.`);
+  const boxed = mesh.stations.some((it) => it.radio_trouble && !it.silent) ? " A boat in a box has a radio with no neighbours." : "";
+  fill($("#sea > p"), `${source}${guessed}${boxed} Scroll to zoom, double-click to see all.`);
 }
 
 /** Each station with its place on the screen, if it has one yet. */
@@ -111,6 +112,7 @@ function paintBoat(mark, radius) {
   const [name, alpha] = [mark.station.tone, matches(mark.station) ? 1 : 0.15];
   ink("sea", alpha, () => disc(mark, radius + 0.8));
   if (name === "silent") return ink("warning", alpha, () => disc(mark, radius - 0.5), "stroke");
+  if (mark.station.radio_trouble) ink("warning", alpha, () => pen.rect(mark.x - radius - 2, mark.y - radius - 2, 2 * radius + 4, 2 * radius + 4), "stroke");
   ink(name === "fetching" ? "older" : name, alpha, () => disc(mark, radius));
   if (name === "fetching") ink("holding", alpha, () => disc(mark, radius, mark.station.held_percent / 100));
 }
@@ -180,7 +182,8 @@ canvas.onpointermove = (event) => {
   const [mark, tip] = [boatAt(event), $("#tip")];
   tip.hidden = !mark;
   if (!mark) return;
-  fill(tip, el("b", mark.station.name), el("p", prose(sentence(mark.station.state))), mark.station.why && el("p", prose(sentence(mark.station.why))), el("p.faint", `Heard ${heard(mark.station)}`));
+  const { name, state, why, radio_trouble } = mark.station;
+  fill(tip, el("b", name), [state, why, radio_trouble].filter(Boolean).map((text) => el("p", prose(sentence(text)))), el("p.faint", `Heard ${heard(mark.station)}`));
   tip.style.left = `${Math.min(mark.x + 14, canvas.clientWidth - tip.offsetWidth)}px`;
   tip.style.top = `${Math.min(mark.y + 14, canvas.clientHeight - tip.offsetHeight)}px`;
 };

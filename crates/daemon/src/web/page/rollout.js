@@ -6,14 +6,14 @@ function stage({ percent, boats, done, tone, text }) {
   return el("li", el("span", el("b", `${percent}% `), el("span.faint", boats)), bar(done, tone), el("span.faint", text));
 }
 
-export function showRollout({ headline, progress, caveats, alerts, unreverted, shores, instructions }) {
+export function showRollout({ headline, progress, caveats, alerts, unreverted, shores, radios, instructions }) {
   fill(
     $("#headline"),
     el("h2.headline", headline.title, el(`span.pill.${headline.tone}`, headline.word)),
     description(headline.description),
     el("p.faint", prose(headline.detail)),
     progress && el("p.faint", prose(progress)),
-    shores.map((line) => el("p.faint", prose(line))),
+    [...shores, ...radios].map((line) => el("p.faint", prose(line))),
   );
   fill($("#stages"), headline.stages.map(stage));
   fill(

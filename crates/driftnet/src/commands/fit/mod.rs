@@ -15,7 +15,7 @@ use clap::Args;
 use driftnet_control::operations::{NOT_SHORE, proof::caught_up};
 use driftnet_fit::{FitError, Outcome};
 use driftnet_host::warn;
-use driftnet_node::Ledger;
+use driftnet_node::{Ledger, Radio};
 use driftnet_release::{Direct, Index, Model, ModelSource, Release, Version};
 use driftnet_shore::forecast::PastDelivery;
 use driftnet_store::ModelFiles;
@@ -59,6 +59,7 @@ struct Base {
     /// `None` for the user's own copy.
     version: Option<Version>,
     deliveries: Vec<PastDelivery>,
+    radios_as_one: Option<Radio>,
     _download: Option<tempfile::TempDir>,
 }
 
@@ -75,7 +76,7 @@ impl Fit {
             .map_or_else(|| self.fleets_base(), |path| own_base(path, &self.parts))?;
         let budget = match self.budget {
             Budget::Bytes(bytes) => bytes,
-            Budget::Time(time) => self.bytes_in(time, &base.deliveries)?,
+            Budget::Time(time) => self.bytes_in(time, &base)?,
         };
         let read = busy("Inspecting", || ensure_readable(&model.files, &base.files))?;
 
@@ -104,22 +105,23 @@ impl Fit {
             model: base.model,
             version: Some(base.version),
             deliveries: fleet.history.deliveries,
+            radios_as_one: fleet.radios_as_one,
             _download,
         })
     }
 
-    fn bytes_in(&self, time: Duration, deliveries: &[PastDelivery]) -> Result<u64> {
+    fn bytes_in(&self, time: Duration, base: &Base) -> Result<u64> {
         let radio = self.station.radio().context(
             "a budget of time depends on the radio; name a station's config with --config, or give a size such as 45MB",
         )?;
-        Ok(budget::bytes_in(time, radio, deliveries))
+        Ok(budget::bytes_in(time, base.radios_as_one.unwrap_or(radio), &base.deliveries))
     }
 }
 
 fn own_base(path: &Path, parts: &Parts) -> Result<Base> {
     let files = parts.files(path)?;
     let model = identify(&files).with_context(|| format!("cannot use {}", path.display()))?;
-    Ok(Base { files, model, version: None, deliveries: Vec::new(), _download: None })
+    Ok(Base { files, model, version: None, deliveries: Vec::new(), radios_as_one: None, _download: None })
 }
 
 fn identify(files: &ModelFiles) -> Result<Model> {
