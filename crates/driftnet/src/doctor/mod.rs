@@ -1,5 +1,6 @@
 //! `driftnet doctor`: checks that a station is fit to go to sea, whether or not the daemon is running.
 
+mod crosstalk;
 mod disk;
 mod hooks;
 mod interface;
@@ -9,7 +10,7 @@ mod speed;
 mod survey;
 mod timers;
 
-use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Instant};
+use std::{collections::BTreeMap, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_control::{Client, status::words};
@@ -24,8 +25,8 @@ use driftnet_host::{
     own_tracks,
     radio_socket::{listening_address, reaches_many},
 };
-use driftnet_node::{Ledger, Ledgers, Radio, Retention};
-use driftnet_release::{Direct, Index, TrackName, printable, role};
+use driftnet_node::{Ledger, Ledgers, Radio, RadioNumber, Retention};
+use driftnet_release::{BoatId, Direct, Index, TrackName, printable, role};
 use driftnet_shore::Alert;
 use driftnet_store::ModelFiles;
 use serde::Serialize;
@@ -61,8 +62,10 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
     };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
     let Some(config) = findings.need("config", Overlay::apply_current(config)) else { return findings };
-    cap(config.radio.nominal(), &mut findings);
-    bind(&config, &mut findings);
+    findings.for_each_radio(&config, |_, radio, findings| {
+        cap(radio.nominal(), findings);
+        bind(radio, findings);
+    });
     let plate = if identity::roster_path(&config.identity).exists() {
         Nameplate::of_shore(&config.identity)
     } else {
@@ -113,10 +116,19 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         }
     }
     if with_radio {
-        let examined = radio::examine(&config, plate.number, &mut findings);
-        findings.need("radio", examined);
+        examine_radios(&config, plate.number, &mut findings);
     }
     findings
+}
+
+/// Tests each radio alone, and then each beside the others.
+fn examine_radios(config: &Config, own: BoatId, findings: &mut Findings) {
+    let mut working = BTreeMap::new();
+    findings.for_each_radio(config, |number, radio, findings| {
+        let examined = radio::examine(radio, &config.identity, own, findings);
+        working.extend(findings.need("radio", examined).flatten().map(|trial| (number, trial)));
+    });
+    crosstalk::examine(working, findings);
 }
 
 fn examine_track(config: &Config, ledger: &Ledger, boat: &str, findings: &mut Findings) {
@@ -138,14 +150,14 @@ fn cap(Radio { share, bits_per_second, .. }: Radio, findings: &mut Findings) {
     }
 }
 
-fn bind(config: &Config, findings: &mut Findings) {
-    let written = config.radio.bind;
+fn bind(radio: &config::Radio, findings: &mut Findings) {
+    let written = radio.bind;
     if written.port() == 0 {
         findings.add("config", Grade::Problem, "`bind` has port 0, so no station knows where to send");
     }
     if written.ip().is_loopback()
-        && config.radio.everyone().iter().any(|to| !to.ip().is_loopback())
-        && config.radio.interface.is_none()
+        && radio.everyone().iter().any(|to| !to.ip().is_loopback())
+        && radio.interface.is_none()
     {
         findings.add(
             "config",
@@ -153,9 +165,8 @@ fn bind(config: &Config, findings: &mut Findings) {
             "`bind` is a loopback address, which reaches no other computer",
         );
     }
-    ports(&config.radio, findings);
-    if let Some(used) =
-        findings.need("config", listening_address(&config.radio, written)).filter(|it| *it != written)
+    ports(radio, findings);
+    if let Some(used) = findings.need("config", listening_address(radio, written)).filter(|it| *it != written)
     {
         let detail =
             format!("broadcasts reach no one address, so `bind` is taken as {used}, on `interface` alone");
@@ -258,6 +269,23 @@ fn model(current: &Path, ledger: &Ledger) -> Result<String> {
 impl Findings {
     pub fn problems(&self) -> usize {
         self.checks.iter().filter(|check| check.grade == Grade::Problem).count()
+    }
+
+    /// If there are several radios, each finding names the one that it is about.
+    fn for_each_radio(
+        &mut self,
+        config: &Config,
+        mut examine: impl FnMut(RadioNumber, &config::Radio, &mut Self),
+    ) {
+        for (number, radio) in config.radios() {
+            let first = self.checks.len();
+            examine(number, radio, self);
+            if config.has_several_radios() {
+                self.checks[first..]
+                    .iter_mut()
+                    .for_each(|it| it.detail.insert_str(0, &format!("radio {number}: ")));
+            }
+        }
     }
 
     fn add(&mut self, name: &'static str, grade: Grade, detail: impl Into<String>) {

@@ -1,17 +1,15 @@
 //! Judges the radio by what a [`Survey`] found: whom it reaches, with what loss, how fast, and whether it floods.
 
+use std::path::Path;
+
 use anyhow::{Result, bail, ensure};
-use driftnet_host::{
-    config::{self, Config},
-    identity,
-    probe::ProbeKey,
-    radio_socket::listening_address,
-};
+use driftnet_host::{config, identity, probe::ProbeKey, radio_socket::listening_address};
 use driftnet_node::wire::MAX_DATAGRAM;
 use driftnet_release::BoatId;
 
 use super::{
     Findings, Grade,
+    crosstalk::Trial,
     interface::Interface,
     survey::{RadioPath, Survey, TRAIN},
 };
@@ -35,38 +33,45 @@ const FLOOD_ADVICE: &str =
 const TOO_FAST_TO_TELL: &str = "not checked, since the radio is too fast for a second hop to be timed; test it with \
     tcpdump, as docs/radio.md shows";
 
-pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<()> {
-    if let Some(name) = &config.radio.interface {
-        match is_fit_to_probe(name, &config.radio, findings) {
+/// Returns the way to the station that hears the radio best, if any does.
+pub fn examine(
+    radio: &config::Radio,
+    keys: &Path,
+    own: BoatId,
+    findings: &mut Findings,
+) -> Result<Option<Trial>> {
+    if let Some(name) = &radio.interface {
+        match is_fit_to_probe(name, radio, findings) {
             Ok(true) => {}
-            Ok(false) => return Ok(()),
+            Ok(false) => return Ok(None),
             Err(error) => {
                 findings.add("interface", Grade::Warning, format!("{name} is not checked: {error:#}"))
             }
         }
     }
-    let key = ProbeKey::new(&identity::read_frame_key(&config.identity)?);
-    let (answered, paths) = Survey::open(&config.radio, key, own)?.run(&config.radio)?;
+    let key = ProbeKey::new(&identity::read_frame_key(keys)?);
+    let mut survey = Survey::open(radio, key, own)?;
+    let (answered, paths) = survey.run(radio)?;
     if paths.is_empty() {
         let problem = match answered {
             0 => "no station answered; start one in range, and check its port, its fleet and both firewalls",
             _ => "small frames get through, but full ones do not; the radio needs an MTU of 1,500",
         };
         findings.add("radio", Grade::Warning, problem);
-        return Ok(());
+        return Ok(None);
     }
     let (grade, loss) = loss(&paths);
     findings.add("radio", grade, format!("stations that answered: {answered}; {loss}"));
-    let radio = config.radio.nominal();
-    let airtime = radio.bare_airtime(MAX_DATAGRAM).as_micros() as f64;
-    findings.check("rate", rate(&paths, airtime, radio.bits_per_second as f64));
-    let could_hide_a_hop = config.radio.broadcast().is_some()
+    let nominal = radio.nominal();
+    let airtime = nominal.bare_airtime(MAX_DATAGRAM).as_micros() as f64;
+    findings.check("rate", rate(&paths, airtime, nominal.bits_per_second as f64));
+    let could_hide_a_hop = radio.broadcast().is_some()
         && paths.iter().filter_map(frame_time).chain([airtime]).any(|it| it <= NOISE);
     match flooding(&paths, airtime) {
         Ok(_) if could_hide_a_hop => findings.add("flooding", Grade::Warning, TOO_FAST_TO_TELL),
         verdict => findings.check("flooding", verdict),
     }
-    Ok(())
+    Ok(paths.into_iter().max_by_key(|path| path.train.heard).map(|path| Trial::new(survey, path, nominal)))
 }
 
 /// Notes what the kernel already knows to be wrong, which probes would miss or blame on something else.

@@ -41,6 +41,8 @@ type Answers = BTreeMap<BoatId, (SocketAddrV4, Notes)>;
 /// What one station saw.
 pub struct RadioPath {
     pub to: BoatId,
+    /// Where the probes were sent.
+    pub by: Vec<SocketAddrV4>,
     pub train: Notes,
     pub singles: Notes,
 }
@@ -105,7 +107,9 @@ impl Survey {
             .max(nominal);
         let kinds = [Kind::Small, Kind::Large].repeat(SINGLES.into());
         let singles = self.session(to, &kinds, frame * SPACING / 2, expected)?;
-        let path = |(to, (_, train))| Some(RadioPath { to, train, singles: singles.get(&to)?.1 });
+        let path = |(boat, (_, train))| {
+            Some(RadioPath { to: boat, by: to.into(), train, singles: singles.get(&boat)?.1 })
+        };
         Ok(trains.into_iter().filter_map(path).collect())
     }
 
@@ -117,12 +121,7 @@ impl Survey {
         gap: Duration,
         expected: usize,
     ) -> Result<Answers> {
-        let session = getrandom::u32()?;
-        for (&kind, number) in kinds.iter().zip(0..) {
-            let probe = Probe::Test { session, number, kind, sent: self.start.elapsed().as_micros() as i64 };
-            self.send(to, &probe, if kind == Kind::Small { 0 } else { MAX_DATAGRAM })?;
-            thread::sleep(gap);
-        }
+        let session = self.send_probes(to, kinds, gap)?;
         let (mut answers, began, mut asked) = (BTreeMap::new(), Instant::now(), 0);
         while asked < ASKINGS && (expected == 0 || answers.len() < expected) {
             for group in 0..GROUPS {
@@ -135,6 +134,30 @@ impl Survey {
             }
         }
         Ok(answers)
+    }
+
+    /// Begins a session, and returns its number.
+    pub fn send_probes(&mut self, to: &[SocketAddrV4], kinds: &[Kind], gap: Duration) -> Result<u32> {
+        let session = getrandom::u32()?;
+        for (&kind, number) in kinds.iter().zip(0..) {
+            let probe = Probe::Test { session, number, kind, sent: self.start.elapsed().as_micros() as i64 };
+            self.send(to, &probe, if kind == Kind::Small { 0 } else { MAX_DATAGRAM })?;
+            thread::sleep(gap);
+        }
+        Ok(session)
+    }
+
+    /// Asks the station at the end of the path once.
+    pub fn ask(&mut self, path: &RadioPath, session: u32) -> Result<Option<Notes>> {
+        let mut answers = Answers::new();
+        self.send(&path.by, &Probe::Question { session, group: path.to.0 % GROUPS }, 0)?;
+        self.collect(session, &mut answers)?;
+        Ok(answers.get(&path.to).map(|&(_, notes)| notes))
+    }
+
+    /// Sends one full frame that no station heeds.
+    pub fn send_filler(&mut self, path: &RadioPath) -> Result<()> {
+        self.send(&path.by, &Probe::Question { session: 0, group: GROUPS }, MAX_DATAGRAM)
     }
 
     fn collect(&self, wanted: u32, answers: &mut Answers) -> io::Result<()> {

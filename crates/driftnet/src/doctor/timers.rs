@@ -15,3 +15,5 @@ pub(super) const QUESTION_INTERVAL: Duration = Duration::from_millis(130);
 /// How long to wait for the first answer, which is enough for a radio a hundred times slower than a 2 Mbps one to
 /// empty its queue.
 pub(super) const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause before one station is asked again. A daemon answers once a second at most.
+pub(super) const ANSWER_INTERVAL: Duration = Duration::from_secs(1);
