@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub enum Air {
-    OneMachine(LiveRadio),
+    OneMachine(Box<LiveRadio>),
     Hosts(Hub),
 }
 
@@ -32,7 +32,7 @@ impl Air {
         let clock = Clock::start();
         let air = match port {
             Some(port) => Self::Hosts(Hub::start(scenario, port, antennas, clock, tap)?),
-            None => Self::OneMachine(LiveRadio::start(scenario, antennas, clock, tap)?),
+            None => Self::OneMachine(LiveRadio::start(scenario, antennas, clock, tap)?.into()),
         };
         Ok((clock, air))
     }
