@@ -1,6 +1,8 @@
 //! Which chunks this boat holds and wants. A strategy sees their numbers and sizes, and never their bytes.
 
-use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, XorSet};
+use driftnet_base::{BitSet, BoatId, ChunkId, Radio, StreamId, XorSet};
+
+use crate::Stripe;
 
 /// A chunk of fewer source symbols than this is not worth a round of TDMA.
 const MIN_ROUND_SYMBOLS: u16 = 50;
@@ -27,6 +29,16 @@ pub trait Chunks {
 
     /// Whether this boat's symbols are being refused, because it has signed for wrong ones.
     fn is_banned(&self, boat: BoatId) -> bool;
+
+    /// The chunks that this radio favours, beside the station's other radios that hear this neighbour.
+    fn stripe_with(&self, _boat: BoatId) -> Stripe {
+        Stripe::WHOLE
+    }
+
+    /// The station's first radio, which every station has. `None` if this is the only one.
+    fn first_radio(&self) -> Option<Radio> {
+        None
+    }
 
     /// The chunks of a stream that may be advertised and sent.
     fn offered(&self, id: StreamId) -> Option<&BitSet> {

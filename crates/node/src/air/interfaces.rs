@@ -1,6 +1,6 @@
 //! All of a station's radios, and the one way to shore that they share.
 //!
-//! A radio's count of hops is the least by its own neighbours or by another radio's. So a fleet that only its radios together
+//! A station has one count of hops, the least by any radio, and says it on all of them. So a fleet that only its radios together
 //! connect has a way to shore from every boat.
 
 use std::ops::{Deref, DerefMut};
@@ -9,9 +9,6 @@ use driftnet_base::{BoatId, Neighbour, Radio, RadioNumber, UNREACHABLE};
 
 use super::Interface;
 use crate::context::Context;
-
-/// Changing radios counts as this many hops.
-const CROSSING: u8 = 0;
 
 /// In the order of their numbers. There is always a first.
 pub(crate) struct Interfaces {
@@ -53,9 +50,7 @@ impl Interfaces {
         }
         let direct = |it: &Interface| it.neighbours.direct_hops();
         let least = self.all.iter().map(direct).fold(UNREACHABLE, u8::min);
-        self.all
-            .iter_mut()
-            .for_each(|it| it.neighbours.set_hops_elsewhere(UNREACHABLE.min(least + CROSSING)));
+        self.all.iter_mut().for_each(|it| it.neighbours.set_hops_elsewhere(least));
         if direct(self.homeward()) > least || self.homeward().neighbours.count() == 0 {
             let rank = |it: &&Interface| (direct(it), it.neighbours.count() == 0);
             self.homeward = self.all.iter().min_by_key(rank).map_or(0, |it| it.place);

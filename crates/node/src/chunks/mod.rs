@@ -5,6 +5,7 @@
 //! - On the way in: `intake`, `reassembly`, and `verifying` once a symbol has been wrong.
 //! - On the way out: `sending`, `encode_cache`, and `vouching` for a neighbour that is verifying.
 //! - `priority` and `overtaking`: which streams to ask for now.
+//! - `stripes`: which chunks each radio favours.
 //! - `owners`: which release each stream's number means.
 
 mod encode_cache;
@@ -14,6 +15,7 @@ mod owners;
 mod priority;
 mod reassembly;
 mod sending;
+mod stripes;
 mod timers;
 mod verifying;
 mod vouching;
@@ -25,7 +27,7 @@ use driftnet_release::{Layout, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job};
 use driftnet_transfer as transfer;
 
-pub(crate) use self::{encode_cache::EncodeCache, sending::Transfer, vouching::Vouching};
+pub(crate) use self::{encode_cache::EncodeCache, sending::Transfer, stripes::Stripes, vouching::Vouching};
 use self::{
     owners::Owners,
     priority::{Priority, WantedStream},

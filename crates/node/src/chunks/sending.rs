@@ -4,13 +4,13 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Rng, StreamId, Time};
+use driftnet_base::{BoatId, ChunkId, Radio, Rng, StreamId, Time};
 use driftnet_release::{Symbol, Verified};
 use driftnet_transfer::{
-    self as transfer, Air, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, SymbolId,
+    self as transfer, Air, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, Stripe, SymbolId,
 };
 
-use super::{ChunkTable, encode_cache::EncodeCache, vouching::Vouching};
+use super::{ChunkTable, encode_cache::EncodeCache, stripes::Stripes, vouching::Vouching};
 use crate::{
     air::{Class, Egress, Interface},
     context::Context,
@@ -23,14 +23,15 @@ pub(crate) struct Transfer {
     pub strategy: Box<dyn Strategy>,
     pub counters: Counters,
     pub vouching: Vouching,
+    pub stripes: Stripes,
     /// The strategy has a generator of its own, so that a change to the strategy does not alter what the rest of the
     /// node draws.
     rng: Rng,
 }
 
 impl Transfer {
-    pub fn new(strategy: Box<dyn Strategy>, vouching: Vouching, rng: Rng) -> Self {
-        Self { strategy, counters: Counters::default(), vouching, rng }
+    pub fn new(strategy: Box<dyn Strategy>, vouching: Vouching, stripes: Stripes, rng: Rng) -> Self {
+        Self { strategy, counters: Counters::default(), vouching, stripes, rng }
     }
 
     pub fn handle(
@@ -64,14 +65,14 @@ impl Transfer {
         (table, cache): (&mut ChunkTable, &mut EncodeCache),
         call: impl FnOnce(&mut dyn Strategy, &mut transfer::Context),
     ) {
-        let Self { strategy, counters, vouching, rng } = self;
+        let Self { strategy, counters, vouching, stripes, rng } = self;
         let position = cx.position();
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
         let (now, id) = (cx.now, cx.id);
         let spells = interface.yielding.spells;
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
-        let chunks = &TableView { table, now };
+        let chunks = &TableView { table, stripes, now };
         call(
             &mut **strategy,
             &mut transfer::Context {
@@ -102,6 +103,7 @@ impl Transfer {
 /// What a strategy may read of the table.
 struct TableView<'a> {
     table: &'a ChunkTable,
+    stripes: &'a Stripes,
     now: Time,
 }
 
@@ -124,6 +126,14 @@ impl transfer::Chunks for TableView<'_> {
 
     fn received(&self, chunk: ChunkId) -> u16 {
         self.table.reassembly.count(chunk)
+    }
+
+    fn stripe_with(&self, boat: BoatId) -> Stripe {
+        self.stripes.with(boat)
+    }
+
+    fn first_radio(&self) -> Option<Radio> {
+        self.stripes.first
     }
 
     fn is_banned(&self, boat: BoatId) -> bool {

@@ -27,6 +27,11 @@ pub(super) const PAUSE_TO_RELAY: Duration = seconds(30);
 /// Where streams share the air, the pause only has to last until the wants are next reviewed.
 pub(super) const PAUSE_UNTIL_REVIEW: Duration = seconds(3);
 
+// Several radios.
+
+/// A radio that has heard nothing for this long has no stripe. Even a lone neighbour has said several hellos by then.
+pub(super) const DEAD_AFTER: Duration = seconds(20);
+
 // The defence against wrong symbols.
 
 /// How long a boat goes on verifying after a wrong symbol. If the polluter is still there, stopping costs a chunk.

@@ -32,7 +32,7 @@ pub use self::{
 use self::{records::announce, second::SecondPlace, service::ServiceKeeper, spares::Spares};
 use crate::{
     air::{Interface, Interfaces},
-    chunks::{ChunkTable, EncodeCache, Transfer, Vouching},
+    chunks::{ChunkTable, EncodeCache, Stripes, Transfer, Vouching},
     context::{Context, Prover},
     instructions::{BoatsHold, LogSender},
     ledger::{Ledger, Ledgers},
@@ -125,13 +125,15 @@ impl Node {
         for summary in contents.of_each_track().filter_map(|track| track.latest_summary.clone()) {
             ledgers.of_mut(summary.track()).pass_on(summary);
         }
-        let one_at_a_time = settings.radios.iter().any(|it| it.strategy.moves_one_stream_at_a_time());
-        let vouchings = interfaces.each(|_| Vouching::new(cx.rng.fork()));
+        let one_at_a_time = settings.radios[0].strategy.moves_one_stream_at_a_time();
+        let parts = interfaces.each(|it| (Vouching::new(cx.rng.fork()), Stripes::new(&interfaces, it.place)));
         let witnesses = Witnesses::new(&mut cx, settings.key.clone(), settings.licence.clone());
         let mut node = Self {
             gossip: Gossip::new(&mut cx, &interfaces, &ledgers, witnesses),
-            transfers: (settings.radios.into_iter().zip(vouchings))
-                .map(|(setup, vouching)| Transfer::new(setup.strategy, vouching, cx.rng.fork()))
+            transfers: (settings.radios.into_iter().zip(parts))
+                .map(|(setup, (vouching, stripes))| {
+                    Transfer::new(setup.strategy, vouching, stripes, cx.rng.fork())
+                })
                 .collect(),
             table: ChunkTable::new(one_at_a_time, interfaces.len()),
             cache: EncodeCache::new(interfaces.len()),

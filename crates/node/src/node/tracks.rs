@@ -222,7 +222,10 @@ impl Node {
         table.arrange(cx, out, wants, &on_disk, &models, gossip.awake());
         table.ask_for_vouchers(cx, interfaces);
         self.cache.keep_only(|stream| table.is_owned(stream));
-        (0..self.transfers.len()).for_each(|place| self.tell_strategy(place, Input::Changed));
+        for place in 0..self.transfers.len() {
+            self.transfers[place].stripes.review(self.cx.now, &self.interfaces, place);
+            self.tell_strategy(place, Input::Changed);
+        }
         self.with_each_track(Track::scrub);
     }
 

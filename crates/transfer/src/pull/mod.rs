@@ -227,8 +227,11 @@ impl Pull {
 
     fn hear_advert(&mut self, cx: &mut Context, from: BoatId, advert: &Advert) {
         let Some(own) = cx.chunks.stream(advert.stream) else { return };
-        let mut on_offer = own.want.common(&advert.have).map(|number| advert.stream.chunk(number));
-        let next = on_offer.find(|&chunk| cx.chunks.missing(chunk) > 0);
+        let stripe = cx.chunks.stripe_with(from);
+        let on_offer = own.want.common(&advert.have).map(|number| advert.stream.chunk(number));
+        let next = on_offer
+            .filter(|&it| cx.chunks.missing(it) > 0)
+            .min_by_key(|it| crate::stripe::rank(it.number, stripe.has(it.number)));
         self.adverts.hear(cx, from, advert, next.is_some());
         let gives_way = cx.now - self.earlier_at <= cx.radio.slowed(millis(self.config.give_way_ms));
         let may_ask = cx.chunks.wanted().contains(&advert.stream) && !cx.chunks.is_banned(from);

@@ -38,7 +38,9 @@ impl DutyCycle {
         let shorter = USUAL_FRAMES * f64::from(utility.symbols) / f64::from(utility.params.frames);
         let repeats_a_chunk = (1.0 + utility.config.repeats_a_chunk) * shorter.max(1.0) - 1.0;
         // The coming round may be jammed too, so one repeat is kept in hand for it.
-        let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks) - 1.0).max(MIN_REPEATS);
+        let share = peers.iter().map(|peer| peer.stripe.share()).reduce(f64::max).unwrap_or(1.0);
+        let chunks = f64::from(utility.layout.chunks) * share;
+        let allowed = (repeats_a_chunk * chunks - 1.0).max(MIN_REPEATS);
         (utility.config.duty_cycle && self.repeats + owed as f64 >= allowed).then_some(TOLERATED)
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{StreamId, Time};
+use driftnet_base::{MAX_DATAGRAM, Radio, StreamId, Time};
 
 use crate::Context;
 
@@ -41,6 +41,9 @@ impl PaceCheck {
         let elapsed = cx.now - std::mem::replace(&mut self.reviewed_at, cx.now);
         let Some((stream, airtime)) = host else { return false };
         let Some(lacking) = cx.chunks.asked_for(stream).map(|chunks| chunks.len()) else { return false };
+        // The chunks may have to cross a strait that only the first radio spans, which may be slower.
+        let slower = |it: Radio| it.airtime(MAX_DATAGRAM).div_duration_f64(cx.radio.airtime(MAX_DATAGRAM));
+        let airtime = airtime.mul_f64(cx.chunks.first_radio().map_or(1.0, slower).max(1.0));
         let first_wait = FIRST_CHUNK + EACH_HOP * f64::from(cx.neighbours.hops());
         let credit = self.account.take().filter(|it| it.stream == stream).map_or(first_wait, |account| {
             let left = account.credit - elapsed.div_duration_f64(airtime);

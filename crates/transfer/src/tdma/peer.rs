@@ -3,6 +3,7 @@
 use driftnet_base::{BitSet, BoatId, UNREACHABLE, XorSet};
 
 use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
+use crate::Stripe;
 
 /// A boat is *deaf* if it hears less than this share of the usual, or gains too little.
 const DEAF_BELOW: f64 = 0.45;
@@ -35,6 +36,8 @@ pub(super) struct Peer {
     /// What the peer will lack when this round ends: what it last said, less what it has been sent since.
     pub needs: Needs,
     pub weight: f64,
+    /// The chunks that this radio is to bring it, where others join the two boats too.
+    pub stripe: Stripe,
     pub wants_a_guest: bool,
     /// The chunks that it lacks of other deltas. They count towards its weight.
     pub queued: u16,
@@ -70,6 +73,7 @@ impl Peer {
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
+            stripe: Stripe::WHOLE,
             wants_a_guest: false,
             queued: 0,
             bid: 0,
@@ -110,7 +114,12 @@ impl Peer {
 
     /// The utility to it of so many frames of the chunk.
     pub fn gain(&self, chunk: u16, frames: u32, utility: &Utility) -> f64 {
-        self.weight * self.frames(chunk, utility).min(frames.into())
+        self.weight_for(chunk, utility) * self.frames(chunk, utility).min(frames.into())
+    }
+
+    /// Its weight, which is less for a chunk that another radio is to bring it.
+    pub fn weight_for(&self, chunk: u16, utility: &Utility) -> f64 {
+        if self.stripe.has(chunk) { self.weight } else { self.weight * utility.config.foreign_worth }
     }
 
     /// The chunk that it would get from symbols of `main` XORed with others: the only one of them that it lacks.
@@ -152,6 +161,7 @@ impl Peer {
             has_one_feeder: self.has_one_feeder,
             is_relay: self.is_relay,
             names_us: self.names_us,
+            stripe: self.stripe,
             ..Self::new(self.id)
         };
         self.needs.chunks = lacks.clone();
@@ -222,7 +232,20 @@ impl Peer {
     fn lack(&self, utility: &Utility) -> f64 {
         let partial = self.needs.partial.iter().filter(|partial| self.needs.chunks.contains(partial.0));
         let held: f64 = partial.map(|partial| f64::from(utility.symbols.saturating_sub(partial.1))).sum();
-        (self.needs.chunks.len() as f64 - held / f64::from(utility.symbols)).max(0.0)
+        (self.needs.chunks.len() as f64 - held / f64::from(utility.symbols) + self.imbalance(utility))
+            .max(0.0)
+    }
+
+    /// What is added to its lack if more of that is in this radio's stripe than in the others'. It is nothing on average, so
+    /// the bids of boats with different radios can be compared.
+    fn imbalance(&self, utility: &Utility) -> f64 {
+        if self.stripe == Stripe::WHOLE {
+            return 0.0;
+        }
+        let excess = |chunk| f64::from(self.stripe.has(chunk)) - self.stripe.share();
+        let symbols: f64 =
+            self.needs.chunks.iter().map(|it| excess(it) * f64::from(self.missing(it, utility))).sum();
+        utility.config.stripe_bias * symbols / f64::from(utility.symbols)
     }
 
     pub fn weigh(&mut self, utility: &Utility) {

@@ -8,6 +8,7 @@
 use driftnet_base::{BitSet, StreamId, XorSet};
 
 use super::{peer::Peer, utility::Utility};
+use crate::stripe;
 
 /// A part that any listener can still use lasts for at least this share of the round. Each set of chunks costs the sender
 /// and its listeners an encoding, and shorter parts were no quicker.
@@ -39,6 +40,8 @@ struct Demand {
     listener: usize,
     weight: f64,
     chunk: u16,
+    /// Whether this radio is to bring it that chunk.
+    is_own: bool,
     frames: u32,
 }
 
@@ -111,7 +114,13 @@ fn demands(peers: &[Peer], have: &BitSet, utility: &Utility) -> Vec<Demand> {
     let demands = listeners.flat_map(|(listener, peer)| {
         peer.needs.chunks.common(have).map(move |chunk| {
             let frames = peer.frames(chunk, utility).round().max(1.0) as u32;
-            Demand { listener, weight: peer.weight, chunk, frames }
+            Demand {
+                listener,
+                weight: peer.weight_for(chunk, utility),
+                chunk,
+                is_own: peer.stripe.has(chunk),
+                frames,
+            }
         })
     });
     demands.collect()
@@ -140,7 +149,7 @@ fn best_part(demands: &[Demand], shortest: u32, utility: &Utility) -> Option<Par
     Some(Part { frames: shortest.clamp(lengths().min()?, lengths().max()?), ..part })
 }
 
-/// The chunk that adds most to a part, or to an empty one. Of equals it is the lowest.
+/// The chunk that adds most to a part, or to an empty one. Of equals it is the lowest in [rank](stripe::rank).
 fn best_chunk(demands: &[Demand], part: Option<Part>, utility: &Utility) -> Option<u16> {
     let mut worth = vec![0.0; utility.layout.chunks.into()];
     for own in demands.chunk_by(|a, b| a.listener == b.listener) {
@@ -157,7 +166,9 @@ fn best_chunk(demands: &[Demand], part: Option<Part>, utility: &Utility) -> Opti
         })
     };
     let candidates = (0..).zip(worth).filter(|&(chunk, worth)| worth > 0.0 && fits(chunk));
-    candidates.min_by(|a, b| b.1.total_cmp(&a.1)).map(|(chunk, _)| chunk)
+    let own: BitSet = demands.iter().filter(|it| it.is_own).map(|it| it.chunk).collect();
+    let rank = |chunk| stripe::rank(chunk, own.contains(chunk));
+    candidates.min_by(|a, b| b.1.total_cmp(&a.1).then(rank(a.0).cmp(&rank(b.0)))).map(|(chunk, _)| chunk)
 }
 
 #[cfg(test)]
