@@ -103,6 +103,13 @@ fn and_those_seeds_have_clones_and_copied_data_folders() {
 }
 
 #[test]
+fn on_several_radios() {
+    let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 30;
+    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 30);
+    play(seeds);
+}
+
+#[test]
 fn beside_other_traffic() {
     let seeds = swarm::SHARED_AIR.start..swarm::SHARED_AIR.start + 40;
     assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "other traffic"), 40);

@@ -34,6 +34,17 @@ const SHARED: [Preset; 4] = [
     ("local-10", "radio.other_traffic.pattern=local radio.other_traffic.share=0.1"),
     ("relayed-10", "radio.other_traffic.pattern=relayed radio.other_traffic.share=0.1"),
 ];
+/// Further radios, which can be joined to any of the above.
+const FURTHER: [Preset; 4] = [
+    ("two", "radios.2.kind=channel"),
+    ("three", "radios.2.kind=channel radios.3.kind=channel"),
+    (
+        "second-at-sea",
+        "radios.2.propagation=physical radios.2.shadowing=3.0 radios.2.sense=1.3 radios.2.loss_spread=0.1 \
+         radios.2.loss_burst=200ms",
+    ),
+    ("fast-third", "radios.2.rate=11Mbps radios.2.boats=random:33%"),
+];
 /// The chance that each preset has of being in a mixture.
 const IN_A_MIXTURE: f64 = 0.35;
 
@@ -74,5 +85,5 @@ pub fn help() -> String {
 }
 
 fn presets() -> impl Iterator<Item = Preset> {
-    OTHERS.into_iter().chain(MIXABLE).chain(SHARED)
+    OTHERS.into_iter().chain(MIXABLE).chain(SHARED).chain(FURTHER)
 }

@@ -39,7 +39,9 @@ impl fmt::Display for Drawn {
     }
 }
 
-fn settings(Scenario { fleet, radio, chart, .. }: &Scenario) -> Vec<(&'static str, &'static str, bool)> {
+fn settings(
+    Scenario { fleet, radio, radios, chart, .. }: &Scenario,
+) -> Vec<(&'static str, &'static str, bool)> {
     let (boats, is_channel) = (chart.boats().len(), radio.kind == RadioKind::Channel);
     vec![
         ("fleets", "under ten", boats < 10),
@@ -60,6 +62,7 @@ fn settings(Scenario { fleet, radio, chart, .. }: &Scenario) -> Vec<(&'static st
         ("radios", "corruption", radio.corrupt.0 > 0.0),
         ("radios", "cap", radio.share.is_some()),
         ("radios", "other traffic", radio.other_traffic.is_on()),
+        ("radios", "several", !radios.is_empty()),
         ("stations", "wall clock", fleet.shore_keeps_time),
         ("stations", "no gnss", !fleet.gnss),
         ("stations", "processor time", fleet.decode.0 > 0),

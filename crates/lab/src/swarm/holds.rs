@@ -40,6 +40,6 @@ pub fn add_jumps(scenario: &str, shores: &[&str], mut dice: Dice) -> String {
     before_the_calm(scenario, add, "").replace("[fleet]\n", "[fleet]\nshore_keeps_time = true\n")
 }
 
-fn event(action: &str) -> String {
+pub(super) fn event(action: &str) -> String {
     format!("    {{ after = '0s', do = {action} }},\n")
 }

@@ -11,6 +11,7 @@ mod history;
 mod holds;
 mod images;
 mod other_traffic;
+mod radios;
 mod shores;
 mod story;
 mod tracks;
@@ -56,6 +57,8 @@ pub const MIXED: u64 = 3_000_000_000;
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
 /// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
 pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
+/// These seeds also draw further radios, and switch radios off.
+pub const SEVERAL_RADIOS: Range<u64> = 700_000_000..800_000_000;
 /// These seeds also draw other traffic.
 pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 
@@ -173,6 +176,9 @@ impl Draw {
         );
         if SHARED_AIR.contains(&seed) {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
+        }
+        if SEVERAL_RADIOS.contains(&seed) {
+            scenario = radios::add(&scenario, dice(seed, "swarm's radios", 0));
         }
         if TRACKS.contains(&seed)
             || IMAGES.contains(&seed) && seed.is_multiple_of(2)

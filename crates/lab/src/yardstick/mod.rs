@@ -7,6 +7,9 @@
 //! The yardstick always moves 45 MB, and scales the time to the scenario's delta. It knows nothing of fades, drift, shadowing,
 //! latency, a cap or events. Deadlines are set from it, so its constants are part of its definition: do not tune them.
 //! It leaves other traffic that traffic's share of the time, everywhere at once, and meets none of it.
+//!
+//! A further channel that all boats have, and that reaches as many as the first, takes the share of the delta that it can
+//! bring in the same time. No other radio counts.
 
 mod demand;
 mod network;
@@ -21,7 +24,7 @@ use self::{
 };
 use crate::{
     radio::MAX_DATAGRAM,
-    scenario::{Point, RadioKind, SHORE, Scenario, Station},
+    scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
     seed::{Dice, dice},
     units::seconds,
 };
@@ -52,20 +55,36 @@ pub struct Job {
     /// The seconds that a full frame and its mean backoff take, with other traffic's part of the time.
     frame: f64,
     bytes: u64,
+    /// The same job on each further channel that all boats have.
+    further: Vec<Job>,
 }
 
 impl Job {
     /// To deliver the scenario's first release.
     pub fn new(scenario: &Scenario) -> Result<Self> {
-        let radio = &scenario.radio;
+        let is_everywhere =
+            |it: &RadioSettings| scenario.carriers(it).len() == scenario.chart.stations().len();
+        let counts =
+            |it: &&RadioSettings| it.kind == RadioKind::Channel && it.loss.0 < 1.0 && is_everywhere(it);
+        let further = scenario.radios.values().filter(counts).map(|it| Self::on(scenario, it));
+        Ok(Self { further: further.collect::<Result<_>>()?, ..Self::on(scenario, &scenario.radio)? })
+    }
+
+    fn on(scenario: &Scenario, radio: &RadioSettings) -> Result<Self> {
         ensure!(radio.kind == RadioKind::Channel, "only a scenario on a channel has a yardstick");
         ensure!(radio.loss.0 < 1.0, "a radio that loses every frame has no yardstick");
         let frame = seconds(radio.airtime(MAX_DATAGRAM)) + BACKOFF_SLOT * (radio.window - 1) as f64 / 2.0;
         Ok(Self {
-            points: scenario.chart.points(),
+            points: scenario
+                .chart
+                .points()
+                .into_iter()
+                .map(|point| point.map(|it| it / radio.range()))
+                .collect(),
             rules: Rules::new(radio),
             frame: frame / (1.0 - radio.other_traffic.share.0),
             bytes: scenario.releases().next().context("the scenario publishes nothing")?.delta.0,
+            further: Vec::new(),
         })
     }
 
@@ -76,6 +95,15 @@ impl Job {
 
     /// Boats that shore cannot reach are left out.
     pub fn seconds(&self) -> Result<f64> {
+        let (first, reached) = self.alone()?;
+        self.further.iter().try_fold(first, |so_far, job| {
+            let (own, reaches) = job.alone()?;
+            Ok(if reaches < reached { so_far } else { so_far * own / (so_far + own) })
+        })
+    }
+
+    /// The seconds that one radio takes by itself, and how many stations it reaches.
+    fn alone(&self) -> Result<(f64, usize)> {
         let mut dice = dice(0, "the yardstick", 0);
         let network = Network::new(&self.points, self.rules, &mut dice);
         let (symbols, loss) = (f64::from(SYMBOLS), self.rules.loss);
@@ -93,7 +121,7 @@ impl Job {
             let used = turns.max().unwrap_or(0);
             if missing.iter().all(|missing| *missing == [0; CHUNKS]) {
                 let frames = slots_before as f64 * (slot as f64 + GUARD) + used as f64;
-                return Ok(frames * self.frame * self.bytes as f64 / BYTES);
+                return Ok((frames * self.frame * self.bytes as f64 / BYTES, network.size()));
             }
         }
         bail!("the scheduler had not finished after {MOST_SLOTS} slots")

@@ -23,6 +23,7 @@ mod a_failing_disk_or_detector_causes_no_loop;
 mod a_first_score_is_news;
 mod a_fix_lapses_unless_renewed;
 mod a_forbidden_model_is_replaced_or_stopped;
+mod a_frame_counts_only_on_its_own_radio;
 mod a_hold_binds_the_whole_boat;
 mod a_hold_stops_only_moves_forward;
 mod a_liar_keeps_no_record_from_a_boat;

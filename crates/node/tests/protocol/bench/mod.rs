@@ -145,6 +145,13 @@ impl Bench {
         Self::start_with(self.folder, self.radio, self.now, None, config, |_| {}).in_earshot()
     }
 
+    /// The second radio is like the first.
+    pub fn restart_with_two_radios(self) -> Self {
+        let setup = |number| RadioSetup::new(number, self.radio, &Default::default()).unwrap();
+        let radios = RadioNumber::all().take(2).map(setup).collect();
+        Self::start_on(self.folder, radios, self.now, None, |_| {}).in_earshot()
+    }
+
     fn start(folder: TempDir, radio: Radio, now: Time, sample_every: Option<Duration>) -> Self {
         Self::start_with(folder, radio, now, sample_every, transfer::Config::default(), |_| {})
     }
@@ -157,6 +164,18 @@ impl Bench {
         config: transfer::Config,
         edit: impl FnOnce(&mut Contents),
     ) -> Self {
+        let radios = vec![RadioSetup::new(RadioNumber::FIRST, radio, &config).unwrap()];
+        Self::start_on(folder, radios, now, sample_every, edit)
+    }
+
+    fn start_on(
+        folder: TempDir,
+        radios: Vec<RadioSetup>,
+        now: Time,
+        sample_every: Option<Duration>,
+        edit: impl FnOnce(&mut Contents),
+    ) -> Self {
+        let radio = radios[0].radio;
         let (key, disk) = (Secret::from_seed([4; 32]), Arc::new(RealDisk::new(folder.path())));
         let identity = Some(Identity { boat: BoatId(1), key: Some(key.public()) });
         let (store, mut contents) =
@@ -168,7 +187,7 @@ impl Bench {
                 key,
                 licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
-                radios: vec![RadioSetup::new(RadioNumber::FIRST, radio, &config).unwrap()],
+                radios,
                 sample_every: sample_every.map(|every| (TrackName::DEFAULT, every)).into_iter().collect(),
                 retention: Retention::BOAT,
                 seed: 1 + shift(),
