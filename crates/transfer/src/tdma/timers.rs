@@ -66,6 +66,8 @@ pub(super) const OVERSLEPT_US: u64 = 200_000;
 pub(super) const MIN_QUEUE_LEAD_US: u64 = 4000;
 /// A symbol must be this late to count as a backlog. On a fast radio a few slots are less than the jitter.
 pub(super) const MIN_BACKLOG_US: u32 = 12_000;
+/// Beside other traffic a symbol must be this late, since it may have waited behind all the tries of a message or two.
+pub(super) const BEHIND_OTHER_TRAFFIC_US: u32 = 100_000;
 /// A symbol that comes after this long a silence begins a new run.
 pub(super) const RUN_TIMEOUT: Duration = seconds(4);
 /// While a steady run is heard this often, a stray symbol in its sender's name does not end it.

@@ -226,7 +226,8 @@ impl Yielding {
             false => (told, relayed.map(|it| it.witness)),
         };
         let is_near_long_spells = self.gates == Gates::AllInRange || self.hosts.any_is_among_gates();
-        self.gated_spells = policy::long(&self.radio, told).filter(|_| is_near_long_spells);
+        self.gated_spells =
+            policy::long(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
         let spells = long.unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some()));
         self.spells = Some(spells);

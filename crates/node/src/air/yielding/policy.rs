@@ -18,11 +18,15 @@ const WITHIN_A_CAP: f64 = 0.5;
 /// each other, and retry.
 const SHORT_RESTS: f64 = 0.2;
 const SHORT_RESTS_FOR_LOAD: f64 = 1.5;
+/// Past this load the hosts' retries begin to fill the rests, which must grow twice as fast.
+const HEAVY: f64 = 0.2;
 /// Short spells take a whole number of these parts of the air, so that neighbours agree on the period.
 const PARTS: f64 = 20.0;
 /// The same for long rests, which must hold all of the traffic and its last retries.
 const LONG_RESTS: f64 = 0.05;
 const LONG_RESTS_FOR_LOAD: f64 = 2.5;
+/// Long rests take this much more beside relayed messages, whose hops crowd together in them.
+const LONG_RESTS_FOR_RELAYS: f64 = 0.14;
 
 /// For a station that has a host without a gate within two hops.
 pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool) -> Spells {
@@ -30,14 +34,16 @@ pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool) -> Spells {
         true => (timers::SHORTEST_SPELL, BESIDE_RELAYED),
         false => (timers::SHORT_SPELL, BESIDE_ONE_HOP),
     };
-    let left = ((1.0 - SHORT_RESTS - SHORT_RESTS_FOR_LOAD * load) * PARTS).floor() / PARTS;
+    let rests = SHORT_RESTS + SHORT_RESTS_FOR_LOAD * (load + (load - HEAVY).max(0.0));
+    let left = ((1.0 - rests) * PARTS).floor() / PARTS;
     let share = if radio.is_capped() { most.min(WITHIN_A_CAP) } else { most.min(left).max(LEAST_SHARE) };
     Spells::of_length(length, share, radio.bare_airtime(MAX_DATAGRAM))
 }
 
 /// For a station among gates. There are none under a cap, or if a symbol is too long for them.
-pub(super) fn long(radio: &Radio, load: f64) -> Option<Spells> {
-    let share = 1.0 - LONG_RESTS - LONG_RESTS_FOR_LOAD * load;
+pub(super) fn long(radio: &Radio, load: f64, is_relayed: bool) -> Option<Spells> {
+    let for_relays = if is_relayed { LONG_RESTS_FOR_RELAYS } else { 0.0 };
+    let share = 1.0 - LONG_RESTS - LONG_RESTS_FOR_LOAD * load - for_relays;
     Spells::gated(timers::LONG_PERIOD, share, radio.bare_airtime(MAX_DATAGRAM)).filter(|_| !radio.is_capped())
 }
 
