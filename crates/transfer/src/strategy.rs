@@ -122,11 +122,6 @@ impl Context<'_> {
         self.air.send(Class::Control, None, vec![Payload::new(message)]);
     }
 
-    /// The share of the time that the [`spells`](Self::spells) take.
-    pub(crate) fn spells_share(&self) -> f64 {
-        self.spells.map_or(1.0, |spells| spells.share())
-    }
-
     /// A random moment between `least` and `most` from now.
     pub fn between(&mut self, least: Duration, most: Duration) -> Time {
         self.now.between(self.rng, least, most)

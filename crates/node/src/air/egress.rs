@@ -394,8 +394,9 @@ impl Egress {
 
     /// Whether a release is moving nearby.
     pub fn is_busy(&self, now: Time) -> bool {
-        self.symbols
-            .is_some_and(|(first, last)| now - last < timers::IDLE_AFTER && now - first < timers::MAX_BUSY)
+        // A release takes as much longer as the limit is below the cap.
+        let longest = timers::MAX_BUSY.mul_f64(self.radio.share / self.limit());
+        self.symbols.is_some_and(|(first, last)| now - last < timers::IDLE_AFTER && now - first < longest)
     }
 
     /// When the radio's queue, which nobody can see, should be empty. Symbols wait for it, so that a rollback never

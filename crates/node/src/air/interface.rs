@@ -60,6 +60,7 @@ impl Interface {
 
     fn poll_yielding(&mut self, cx: &mut Context) {
         if self.yielding.review(cx, self.neighbours.crowd()) {
+            self.egress.leave_room(self.yielding.status.share);
             self.egress.enclosure = self.yielding.word(cx.now);
         }
         if self.yielding.has_news(cx, self.neighbours.crowd())

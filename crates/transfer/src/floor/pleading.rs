@@ -97,7 +97,6 @@ impl Pleading {
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
-            let airtime = airtime.div_f64(cx.spells_share());
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODEL_WAIT_FACTOR });
             let feeds = (airtime * AIRTIMES_PER_CHUNK).max(radio.stretched(timers::MIN_FED)) * slower;
             let first_wait = feeds + airtime * AIRTIMES_PER_HOP * hops.into();
