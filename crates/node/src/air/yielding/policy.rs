@@ -11,12 +11,15 @@ use super::timers;
 const BESIDE_ONE_HOP: f64 = 0.6;
 /// The share beside relayed messages, which can be lost at each of many hops.
 const BESIDE_RELAYED: f64 = 0.35;
+/// Above this load, relays use up their early tries on each other, and the share is lower still.
+const BUSY_RELAYS: f64 = 0.07;
+const BESIDE_BUSY_RELAYS: f64 = 0.3;
 /// The most share within a cap's own spells. Two senders that defer to each other then fit in those, so a turn needs no
 /// slow start.
 const WITHIN_A_CAP: f64 = 0.5;
 /// Short rests take at least this share of the time, and so many times the load besides. Hidden hosts also collide with
 /// each other, and retry.
-const SHORT_RESTS: f64 = 0.2;
+const SHORT_RESTS: f64 = 0.24;
 const SHORT_RESTS_FOR_LOAD: f64 = 1.5;
 /// Past this load the hosts' retries begin to fill the rests, which must grow twice as fast.
 const HEAVY: f64 = 0.2;
@@ -31,6 +34,7 @@ const LONG_RESTS_FOR_RELAYS: f64 = 0.14;
 /// For a station that has a host without a gate within two hops.
 pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool) -> Spells {
     let (length, most) = match is_relayed {
+        true if load > BUSY_RELAYS => (timers::SHORTEST_SPELL, BESIDE_BUSY_RELAYS),
         true => (timers::SHORTEST_SPELL, BESIDE_RELAYED),
         false => (timers::SHORT_SPELL, BESIDE_ONE_HOP),
     };
