@@ -23,7 +23,7 @@ const OPERATOR: &str = "tester";
 /// Ends a test that hangs. It is no measure of speed.
 const GIVE_UP: Duration = Duration::from_secs(120);
 /// A wait that ends with less than this to spare gets a remark.
-const NEAR_MISS: Duration = Duration::from_secs(40);
+const NEAR_MISS: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 

@@ -1,6 +1,6 @@
 //! `status`, its JSON, the page and the metrics agree about a rollback, and none takes silence for an answer.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -11,6 +11,9 @@ use crate::{
     harbour::Harbour,
     stations_can_be_watched::http,
 };
+
+/// A boat that only relays a track speaks in its turn after shore's next list, which alone can take two minutes.
+const NEXT_LIST: Duration = Duration::from_secs(110);
 
 fn wait_reported(harbour: &Harbour, boat: usize, version: u32) {
     harbour.wait_until(&format!("shore knows that boat {boat} runs {version}"), || {
@@ -273,7 +276,7 @@ fn a_hold_awaits_no_word_on_a_track_that_the_boat_does_not_run() {
 #[test]
 fn a_boat_that_never_ran_a_track_is_cleared_of_its_rollback() {
     let harbour = with_a_boat_that_never_ran_a_track();
-    harbour.wait_until("brant is cleared", || {
+    harbour.wait_out(NEXT_LIST, "brant is cleared", || {
         !harbour.at_shore("status --track sonar").contains("not reverted")
     });
 }
@@ -308,10 +311,8 @@ fn a_new_shore_lists_a_boat_that_lost_its_label_and_clears_one_that_never_had_it
         let status = harbour.at_shore("status --track sonar");
         status.lines().any(|line| line.contains("1 boat has not reverted") && line.contains("brant"))
     };
-    // Coot only relays the track. It speaks in its turn after shore's next list, which alone can take two minutes.
-    let began = std::time::Instant::now();
-    harbour.wait_until("a list is due", || only_brant_is_listed() || began.elapsed().as_secs() > 110);
-    harbour.wait_until("only brant is listed", only_brant_is_listed);
+    // Coot only relays the track.
+    harbour.wait_out(NEXT_LIST, "only brant is listed", only_brant_is_listed);
 }
 
 #[test]

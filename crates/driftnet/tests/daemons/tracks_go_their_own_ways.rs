@@ -3,7 +3,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     process::Command,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use rustix::process::Signal;
@@ -501,7 +501,7 @@ fn a_sisters_data_folder_does_not_bring_her_track() {
     }
     harbour.start("auk");
     let start = Instant::now();
-    harbour.wait_until("it loads the track, or 100 s have passed", || {
+    harbour.wait_out(Duration::from_secs(100), "it loads the track, or 100 s have passed", || {
         !harbour.read("auk/loads").is_empty() || start.elapsed().as_secs() > 100
     });
     assert!(harbour.read("auk/loads").is_empty(), "in the end it ran a track whose label it never had");
