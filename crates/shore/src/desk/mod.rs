@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftnet_node::{BundlePart, Ticket};
+use driftnet_release::TrackName;
 
 pub use self::introduced::Listed;
 pub(crate) use self::{
@@ -35,8 +36,8 @@ pub(crate) struct Desk {
     awaiting_boats: Vec<awaiting_boats::Waiting>,
     /// For each bundle that has waited there: the node's ticket, and the one that its caller was given.
     answer_as: BTreeMap<Ticket, Ticket>,
-    /// The last stage of shore's own that this run has taken from the state to send.
-    stage_sent: Option<Bytes>,
+    /// On each track, the last stage of shore's own that this run has taken from the state to send.
+    stages_sent: BTreeMap<TrackName, Bytes>,
     /// Whether the ledger may still lack a stage that no order can overtake any more.
     is_saving_a_stage: bool,
     /// How many entries in a row were made while the disk took no writes.

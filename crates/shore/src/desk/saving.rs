@@ -43,10 +43,10 @@ impl Desk {
     /// Returns whether a stage has left.
     pub fn send_committed_stage(&mut self, cx: &mut Context, track: TrackName) -> bool {
         let Some(bytes) = &cx.state.track(track).stage_to_send else { return false };
-        if self.stage_sent.as_ref() == Some(bytes) {
+        if self.stages_sent.get(&track) == Some(bytes) {
             return false;
         }
-        self.stage_sent = Some(bytes.clone());
+        self.stages_sent.insert(track, bytes.clone());
         let ledger = cx.node.ledger_of(track);
         let is_live = |it: &Record| it.content.version().is_some_and(|it| ledger.live_release(it).is_ok());
         let record = ledger.trust().verify(bytes.clone()).ok();
