@@ -36,3 +36,17 @@ a config release. `verify/upgrade/further_radios.py` plays both rows against the
 
 A release that only changes a further radio's cap used to be impossible to publish, since shore tries each release on a
 typical config, which has one radio. It now draws a warning instead.
+
+## Real daemons beside the simulator
+
+Both played one scenario with two channels of 2 Mbps at 20% loss, on seed 540001, in a development build. The figures are
+seconds until the last boat held the delta.
+
+| Fleet | Delta | `sim` | `rig` |
+|---|--:|--:|--:|
+| `line.csv`, 9 boats | 4 MB | 54.2 | 56.0 |
+| `bay.csv`, 100 boats | 9 MB | 106.0 | It was stopped after 290 s, set-up included. |
+
+No boat of the bay had the delta a minute before that stop. Its daemons shared eight cores with the whole suite of daemon
+tests, at a load of about 280, so we think that they were starved. That is not shown, and the run must be repeated on a quiet
+machine. Nobody has yet run 1,000 real daemons with two radios.
