@@ -14,7 +14,7 @@ no label or stage names its new number, so shore did not wait for it. If it was 
 | A new kind of report | A shore on 0.3.0 would refuse it. |
 | **The relay's usual word, with the version that the detector may have in `last_ran`** | Taken. An older shore reads it as before. |
 
-The heir says so at each start of its own and of shore's, and after every rollback. Shore enters `Inherited` in its log once, with a stand-in for 0.3.0. From then on the
+The heir says so at each start of its own and of shore's, and after every rollback. Shore enters that in its log once, as a declaration of its own. Our first version had a new kind of entry, which the commands of 0.3.0 could not have read. From then on the
 boat counts for every staged version that is forbidden, whoever the stages named, until it names a model of its own. Only an heir's word clears it. The
 plain word of a relay does not, since a boat that has fallen back to 0.3.0 knows nothing of its duty. A `stop` that fails is reported, which it was not before.
 

@@ -89,9 +89,6 @@ pub fn action(action: &AuditAction) -> String {
             boats.stopped.len(),
             boats.stop_failed.len()
         ),
-        AuditAction::Inherited { name, .. } => {
-            format!("{name} lacks this track's label, but may have a model of it from under another name")
-        }
         AuditAction::TokenMade { name, role, .. } => format!("{role} token {name} made"),
         AuditAction::TokenRevoked { name, .. } => format!("token {name} revoked"),
         AuditAction::TokensConfirmed { .. } => "the tokens from before the restore confirmed".into(),

@@ -445,7 +445,9 @@ fn and_shore_waits_for_its_word_even_after_a_restart() {
         harbour.status("shore")["tracks"]["sorter"]["fleet"][key].as_array().cloned().unwrap_or_default()
     };
     harbour.wait_until("shore knows of its duty", || {
-        of_sorter(&harbour, "audit").iter().any(|it| it["action"]["inherited"]["name"] == "coot")
+        of_sorter(&harbour, "audit")
+            .iter()
+            .any(|it| it["action"]["declared"].to_string().contains("coot may have"))
     });
     harbour.stop("brant", Signal::TERM);
     harbour.on_sorter("rollback 2");

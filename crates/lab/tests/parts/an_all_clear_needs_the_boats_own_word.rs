@@ -209,7 +209,7 @@ fn an_heir_counts_until_it_says_as_an_heir_that_it_is_rid_of_the_version() {
     assert_eq!(says(&mut shore, &as_a_plain_relay), [1, 3]);
     assert_eq!(says(&mut shore, &of_an_heir(Version::FACTORY)), [1]);
     let entries =
-        shore.view().audit.into_iter().filter(|it| matches!(it.action, AuditAction::Inherited { .. }));
+        shore.view().audit.into_iter().filter(|it| matches!(it.action, AuditAction::Declared { .. }));
     assert_eq!(entries.count(), 1);
 }
 

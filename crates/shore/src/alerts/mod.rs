@@ -17,7 +17,7 @@ pub(crate) use self::{clones::resolve_clone, no_fallback::no_fallback, stranded:
 use crate::{
     context::{Conclusion, TrackFacts},
     findings::Alert,
-    log::AuditAction,
+    log::{AuditAction, Author},
     orders::has_twin,
     proof::Proof,
     rollout::Judging,
@@ -106,12 +106,19 @@ impl Troubles {
     }
 
     /// An entry for each heir that the log lacks, so that a restart does not forget one that has sailed off.
-    pub fn new_heirs(&mut self, track: TrackFacts) -> Vec<Conclusion> {
+    pub fn new_heirs(&mut self, track: TrackFacts) -> Vec<(BoatId, Conclusion)> {
         let (cx, unlogged) = (track.cx, track.reports.heirs() - &track.state.exposures.heirs);
         let members = unlogged.into_iter().filter_map(|boat| cx.credentials.roster.member(cx.trust(), boat));
         let new = members.filter(|member| self.heirs_being_logged.insert(member.id));
-        new.map(|it| track.conclusion(AuditAction::Inherited { boat: it.id, name: it.name.clone() }))
-            .collect()
+        // A kind of its own would keep the last release's commands from reading shore's status.
+        let declare = |name| AuditAction::Declared {
+            what: format!(
+                "{name} may have a model of the track {} from under another name",
+                track.ledger.track()
+            ),
+            by: Author::Shore,
+        };
+        new.map(|it| (it.id, track.conclusion(declare(&it.name)))).collect()
     }
 
     /// Has every alert written again, as after a start.

@@ -94,6 +94,9 @@ pub struct Basis {
     /// With a stage or a declaration: who ran each track that is only for some labels.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) runners: Vec<Runners>,
+    /// With shore's own declaration that a boat has said that its detector got a model of the track under another name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) heir: Option<BoatId>,
     /// With a rotation: the labels and the exclusions of the versions that lose all their stages.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) voided: Vec<(TrackName, Version, Picks)>,
@@ -144,7 +147,7 @@ pub enum AuditAction {
         number: u32,
         by: Author,
     },
-    /// The root has added a track, or changed a label or a track's key.
+    /// The root has added a track, or changed a label or a track's key. Or shore has learnt that labels do not tell all.
     Declared {
         what: String,
         by: Author,
@@ -208,11 +211,6 @@ pub enum AuditAction {
         hashes: Vec<TokenHash>,
     },
     PastVerdict(Box<PastVerdict>),
-    /// The boat lacks the track's label, and has said that its detector may have a model of it from under another name.
-    Inherited {
-        boat: BoatId,
-        name: String,
-    },
     /// A stored entry that this program cannot read. A later release may have written it.
     Unreadable {
         why: String,

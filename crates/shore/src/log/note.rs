@@ -77,7 +77,6 @@ fn stand_in(action: &AuditAction) -> Option<AuditAction> {
     let what = match action {
         AuditAction::Alerted(Alert::Split) => "alert: some boats follow other amendments",
         AuditAction::Cleared(Alert::Split) => "alert over: some boats follow other amendments",
-        AuditAction::Inherited { .. } => "a boat may have a model of a track whose label it lacks",
         _ => return None,
     };
     Some(AuditAction::Declared { what: what.into(), by: Author::Shore })

@@ -124,7 +124,7 @@ impl Shore {
         let heirs = troubles.new_heirs(track);
         self.conclude(name, without_fallback);
         // Whichever shore hears an heir enters that.
-        heirs.into_iter().for_each(|heir| self.write_down(name, heir, None));
+        heirs.into_iter().for_each(|(boat, conclusion)| self.write_down_heir(name, boat, conclusion));
         self.log_alerts(name);
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use driftnet_base::Time;
 use driftnet_node::Ticket;
-use driftnet_release::{Content, Record, TrackName, Verified};
+use driftnet_release::{BoatId, Content, Record, TrackName, Verified};
 use driftnet_store::{Job, JobError};
 
 use super::{Shore, peers::several};
@@ -37,6 +37,12 @@ impl Shore {
         self.desk.count_entry(&self.cx);
         let entry = self.entry(track, conclusion, ticket);
         self.append(None, Proposal { entry, record: None, ticket });
+    }
+
+    pub(super) fn write_down_heir(&mut self, track: TrackName, boat: BoatId, conclusion: Conclusion) {
+        let mut entry = self.entry(track, conclusion, None);
+        entry.basis.heir = Some(boat);
+        self.append(None, Proposal { entry, record: None, ticket: None });
     }
 
     /// Enters a record that shore has just signed. The record spreads once its entry is committed.

@@ -134,14 +134,14 @@ impl State {
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
         }
+        if let Some(heir) = entry.basis.heir {
+            self.track_mut(entry.track).exposures.heirs.insert(heir);
+        }
         for runners in &entry.basis.runners {
-            let track = runners.track;
-            let state = if track.is_default() { &mut *self } else { self.tracks.entry(track).or_default() };
-            state.exposures.note_runners(runners);
+            self.track_mut(runners.track).exposures.note_runners(runners);
         }
         for (track, version, picks) in &entry.basis.voided {
-            let state = if track.is_default() { &mut *self } else { self.tracks.entry(*track).or_default() };
-            state.steering.keep_picks(*version, picks, entry.position());
+            self.track_mut(*track).steering.keep_picks(*version, picks, entry.position());
         }
         if entry.bears_on(TrackName::DEFAULT) {
             self.apply_to_track(entry);
@@ -170,6 +170,10 @@ impl State {
     pub fn track(&self, track: TrackName) -> &Self {
         static NO_ENTRIES: LazyLock<State> = LazyLock::new(State::default);
         if track.is_default() { self } else { self.tracks.get(&track).unwrap_or(&NO_ENTRIES) }
+    }
+
+    fn track_mut(&mut self, track: TrackName) -> &mut Self {
+        if track.is_default() { self } else { self.tracks.entry(track).or_default() }
     }
 
     /// The rollouts that are under way, on all tracks.
@@ -202,7 +206,6 @@ impl State {
             // A thief's number can be far ahead, and must not outrank every later order.
             Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
             Published { .. } => self.exposures.reused.extend(self.exposures.recalled.get(&entry.version)),
-            Inherited { boat, .. } => _ = self.exposures.heirs.insert(*boat),
             WithoutFallback(boats) => self.without_fallback = boats.clone(),
             &Delivered { delta_bytes, timing, radio } => {
                 self.deliveries.push(PastDelivery { delta_bytes, timing, radio });
