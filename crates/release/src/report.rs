@@ -36,7 +36,7 @@ pub struct Report {
     pub health: Health,
     /// How far it is from shore.
     pub hops: u8,
-    /// `None` without a recent fix. Only the map uses it.
+    /// `None` without a recent fix. The map uses it, and the verdict does to tell who shares the boat's weather.
     pub position: Option<Position>,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,

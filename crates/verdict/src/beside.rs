@@ -1,15 +1,15 @@
 //! Lasting falls beside steady neighbours, which accuse a release even once those neighbours run it too.
 //!
 //! No lot chose the two sides, so chance cannot be reckoned. Instead the falls must follow the release in a way that weather
-//! does not: they came with each boat's own switch, or they lie scattered and came at one age, or they struck most of a stage, or half the fleet.
+//! does not: they came with each boat's own switch, or they lie scattered, or they struck most of a stage, or half the fleet.
 
 use driftnet_base::{BitSet, BoatId, BoatMap};
 
 use crate::{
     Boat, Toss,
     constants::{
-        CLUMPING, FEWEST_ACCUSING, FEWEST_SCATTERED, LASTING_FALLS_ONE_IN, LASTING_S, ONE_NEIGHBOURHOOD,
-        SHORTEST_LEAD_S, WINDOW_SLOTS, WITNESSES,
+        CLUMPING, FEWEST_ACCUSING, FEWEST_HELD, FEWEST_SCATTERED, LASTING_FALLS_ONE_IN, LASTING_S,
+        ONE_NEIGHBOURHOOD, SHORTEST_LEAD_S, WINDOW_SLOTS, WITNESSES,
     },
     odds::median,
     plain::{Falls, Sides},
@@ -30,18 +30,20 @@ impl<'a> Standings<'a> {
             |test: &dyn Fn(&Staged) -> bool| Vec::from_iter(lasting.iter().copied().filter(|it| test(it)));
         let mut sides = Vec::new();
 
-        let at_switch = part(&|it| self.fell_as_it_switched(it));
-        let ids: BitSet = at_switch.iter().map(|it| it.boat.id.0).collect();
         let enough = scene.case.boats.len() / LASTING_FALLS_ONE_IN + 1;
+        let mut at_switch = part(&|it| self.fell_as_it_switched(it));
+        if at_switch.len() >= enough {
+            self.drop_falls_shared_by_veterans(&mut at_switch);
+        }
+        let ids: BitSet = at_switch.iter().map(|it| it.boat.id.0).collect();
         if at_switch.len() >= enough && self.are_beside_steady_boats(&at_switch, &ids, true) {
             // An island that comes late has baselines of its own weather, and no other boat has.
             let side = self.against_the_rest(at_switch, fleet, enough, |it| ids.contains(it.boat.id.0));
             sides.push(Sides { is_makeshift: true, ..side });
         }
         if lasting.len() >= enough.max(FEWEST_SCATTERED)
-            && self.fell_at_one_age(&lasting)
-            && let Some(spared) = self.spared_among(&lasting)
             && !self.others_show_weather()
+            && let Some(spared) = self.spared_among(&lasting)
         {
             let side = self.against_the_rest(lasting.clone(), fleet, enough, Staged::has_a_lasting_fall);
             sides.push(Sides { others: self.sample(spared), ..side });
@@ -108,10 +110,18 @@ impl<'a> Standings<'a> {
     }
 
     /// The mates of these boats that have not fallen, if the falls lie scattered. Weather strikes neighbours together, so
-    /// in a storm the mate of a fallen boat is down far more often than any other boat.
+    /// in a storm the mate of a fallen boat is down far more often than any other boat. Mates on the tour will do if the
+    /// falls came at one age. Otherwise it takes the boats that are nearest now, and a holdback that could show another cause.
     fn spared_among(&self, fallen: &[&Staged]) -> Option<Vec<&'a Boat<'a>>> {
-        let (groups, down) = (self.smallest_groups(), self.boats_down());
-        let mut mates = Vec::from_iter(fallen.iter().flat_map(|it| self.mates(&groups, it)));
+        let mut mates = if self.fell_at_one_age(fallen) {
+            let groups = self.smallest_groups();
+            Vec::from_iter(fallen.iter().flat_map(|it| self.mates(&groups, it)))
+        } else if self.others.len() >= FEWEST_HELD {
+            self.nearest_to(fallen, |_| true)
+        } else {
+            return None;
+        };
+        let down = self.boats_down();
         let share = mates.iter().filter(|it| down.contains(it.id.0)).count() as f64 / mates.len() as f64;
         let usual = self.down() as f64 / self.present().count() as f64;
         mates.retain(|it| !down.contains(it.id.0));
@@ -187,7 +197,7 @@ impl<'a> Standings<'a> {
 
     /// Whether the mate is down from the time of the fallen boat's baseline. If it was staged later, it may have taken its
     /// own baseline in the storm that felled the other.
-    fn shares_the_fall(&self, mate: BoatId, fallen: &Staged) -> bool {
+    pub fn shares_the_fall(&self, mate: BoatId, fallen: &Staged) -> bool {
         let gain = |slots: u32| {
             let (heard, subject) = (self.scene.boat(mate)?.measurements?, fallen.fall?.subject);
             Some(subject.gain(subject.change(heard, self.scene.tag(fallen.stage), heard.last(slots))?))

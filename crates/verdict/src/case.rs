@@ -1,6 +1,6 @@
 //! What shore knows when it asks for a verdict.
 
-use driftnet_base::BoatId;
+use driftnet_base::{BoatId, BoatMap, Position};
 
 use crate::{
     Clock, Measurements, Plan, Shortfall, Stage, Toss,
@@ -27,6 +27,8 @@ pub struct Case<'a> {
     pub held_before: &'a [BoatId],
     /// Every enrolled boat, in any order.
     pub boats: &'a [Boat<'a>],
+    /// Where the boats were at their latest reports, as far as they said.
+    pub positions: &'a [(BoatId, Position)],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.
     pub next_size: Option<usize>,
     /// Whether a further stage is planned, and waits for the operator because of a gate or a pause.
@@ -107,6 +109,15 @@ impl<'a> Scene<'a> {
     /// Every toss of every stage.
     pub fn tosses(&self) -> impl Iterator<Item = &'a Toss> {
         self.stages.iter().flat_map(|it| &it.plan.lots.draws).flat_map(|it| &it.tosses)
+    }
+
+    /// Where on the tour each boat lay, if any toss had it.
+    pub fn places(&self) -> BoatMap<u8> {
+        let mut places = BoatMap::default();
+        for toss in self.tosses() {
+            toss.members().for_each(|member| places.insert(member, toss.place));
+        }
+        places
     }
 
     /// Whether a stage for everyone has been signed.

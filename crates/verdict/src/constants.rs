@@ -96,6 +96,8 @@ pub const FEWEST_SCATTERED: usize = 16;
 pub const SHORTEST_LEAD_S: f64 = 90.0;
 /// Falls lie scattered if the share of the fallen boats' mates that are down exceeds the fleet's by less than this. A guess.
 pub const CLUMPING: f64 = 0.1;
+/// A storm has struck a part of the tour if one of its boats in this many fell at once. The part may span its edge. A guess.
+pub const STRUCK_ONE_IN: usize = 3;
 /// All the boats of a fleet this small are neighbours, since one radio reaches about as many.
 pub const ONE_NEIGHBOURHOOD: usize = 30;
 /// A large lot confirms a fault if one of its boats in this many has it, since a few always do. A guess.

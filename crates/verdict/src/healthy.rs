@@ -8,6 +8,8 @@
 //!
 //! A boat that shows nothing is not well. A boat on `hold` leaves the count, but is awaited if it is pinned.
 
+use std::{cell::OnceCell, ops::Range};
+
 use crate::{
     Boat, Fault, Measurements, Metric, Reason, Runs, Shortfall,
     constants::{
@@ -51,6 +53,8 @@ impl Condition<'_> {
 pub struct Checkup<'a, 'b> {
     standings: &'b Standings<'a>,
     neighbours: &'b Neighbours<'a>,
+    /// The steady boats of the earlier stages, and those of the last. Each is gathered only if some boat needs it.
+    steady: [OnceCell<Neighbours<'a>>; 2],
     shortfalls: &'b [Shortfall],
     /// The name of the boats' usual levels, if those are all that the release can be compared with.
     usual: Option<Tag>,
@@ -64,7 +68,8 @@ impl<'a, 'b> Checkup<'a, 'b> {
         shortfalls: &'b [Shortfall],
     ) -> Self {
         let usual = uncompared(&standings.scene.stages).map(Tag::of_usual);
-        let mut checkup = Self { standings, neighbours, shortfalls, usual, boats: Vec::new() };
+        let mut checkup =
+            Self { standings, neighbours, steady: Default::default(), shortfalls, usual, boats: Vec::new() };
         checkup.boats = standings.present().map(|it| (it, checkup.condition(it))).collect();
         checkup
     }
@@ -194,7 +199,8 @@ impl<'a, 'b> Checkup<'a, 'b> {
             let change = subject.change(heard, stage, span.clone())?;
             let mut gain = subject.gain(change);
             if gain <= -1.0 {
-                gain -= self.neighbours.loss(staged.boat, subject, staged.stage, span);
+                let loss = self.neighbours.loss(staged.boat, subject, staged.stage, span.clone());
+                gain -= loss.min(self.luck(staged, subject, span));
             }
             let gain = usual
                 .into_iter()
@@ -213,6 +219,22 @@ impl<'a, 'b> Checkup<'a, 'b> {
             return Some(Condition::Down);
         }
         over(WINDOW_SLOTS[1]).or_else(|| over(SLOTS as u32)).filter(|it| it.is_low())
+    }
+
+    /// How much of the boat's baseline was a spell of fine weather, as a gain of zero or less. The last stage leaves too few
+    /// boats on the old version to show that. But boats that switched at another stage measured the same spell, and what they
+    /// have lost since without falling below their own baselines is not the release's doing.
+    fn luck(&self, staged: &Staged, metric: Subject, span: Range<i64>) -> f64 {
+        let scene = self.standings.scene;
+        if !scene.is_last() {
+            return 0.0;
+        }
+        let of_the_last = staged.stage < scene.planned;
+        let is_steady =
+            |it: &&Staged| (it.stage >= scene.planned) == of_the_last && it.has_soaked && it.fall.is_none();
+        let boats = || self.standings.present().filter(is_steady).map(|it| it.boat).collect();
+        let steady = self.steady[usize::from(of_the_last)].get_or_init(|| Neighbours::among(scene, boats()));
+        steady.loss(staged.boat, metric, staged.stage, span)
     }
 
     fn has_faults(&self, other: &Boat) -> bool {

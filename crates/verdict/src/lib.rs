@@ -19,6 +19,7 @@ mod judge;
 mod logbook;
 mod lots;
 mod measurements;
+mod nearby;
 mod neighbours;
 mod odds;
 mod plain;

@@ -25,13 +25,12 @@ pub struct Neighbours<'a> {
 
 impl<'a> Neighbours<'a> {
     pub fn new(scene: &'a Scene<'a>, unstaged: &[&'a Boat<'a>]) -> Self {
-        let mut places = BoatMap::default();
-        for toss in scene.tosses() {
-            for member in toss.members() {
-                places.insert(member, toss.place);
-            }
-        }
-        let heard: Vec<_> = unstaged.iter().copied().filter(|boat| scene.fresh(boat).is_some()).collect();
+        Self::among(scene, unstaged.iter().copied().filter(|boat| scene.fresh(boat).is_some()).collect())
+    }
+
+    /// The witnesses are these boats, however old their reports are.
+    pub fn among(scene: &'a Scene<'a>, heard: Vec<&'a Boat<'a>>) -> Self {
+        let places = scene.places();
         let mut placed: Vec<_> = heard.iter().filter_map(|&it| Some((*places.get(it.id)?, it))).collect();
         placed.sort_by_key(|&(place, _)| place);
         Self { scene, places, heard, placed }

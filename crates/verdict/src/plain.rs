@@ -136,6 +136,17 @@ impl<'a> Standings<'a> {
         if is_weather || !sides.matters(may_have_fallen, 0, sides.others.len()) {
             return None;
         }
+        // The other boats are from all over the fleet, and a storm may lie over just a few staged ones.
+        let is_control = |it: &Boat| it.runs == Runs::Older && it.measurements.is_some();
+        let nearest = match subject {
+            Subject::Metric(..) => self.nearest_to(&sides.fallen, is_control),
+            Subject::Fault(_) => Vec::new(),
+        };
+        let changes = nearest.iter().filter_map(|boat| self.change(boat, &yardstick));
+        let fell_nearby = changes.filter(|&it| !is_steady(subject, it, evidence.staged)).count();
+        if 2 * fell_nearby > nearest.len() {
+            return None;
+        }
         // One boat that goes silent has more likely sailed out of range, and one that cannot start `health` has run short.
         let fewest = if matches!(subject.fault(), Some(Fault::Silence | Fault::Unmeasured)) { 2 } else { 1 };
         let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
@@ -157,7 +168,13 @@ impl<'a> Standings<'a> {
             && is_sure
             && evidence.boats.len() >= fewest
             && sides.matters(fell, others_fell, others.len());
-        let needed = sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect();
+        let needed = sides
+            .others
+            .iter()
+            .copied()
+            .chain(sides.fallen.iter().map(|it| it.boat))
+            .chain(nearest)
+            .collect();
         Some(Falls { evidence, is_proven, needed })
     }
 
@@ -229,8 +246,9 @@ impl<'a> Standings<'a> {
                 .copied()
                 .partition(|it| it.stage < planned && it.has_soaked && !fell_in_soak(it));
             sides.push(self.side(&young, most, boats(&soaked), is_in_soak));
-            let (fallen, rest): (Vec<_>, Vec<_>) =
+            let (mut fallen, rest): (Vec<_>, Vec<_>) =
                 switched.iter().copied().partition(|it| fell_in_soak(it) && it.fall.is_some_and(is_telling));
+            self.drop_falls_shared_by_veterans(&mut fallen);
             let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(FEWEST_ACCUSING);
             if fallen.len() >= part && rest.len() >= fallen.len() {
                 sides.push(Sides {

@@ -103,6 +103,7 @@ impl<'a> Shore<'a> {
             newer_rolled_back: &newer_rolled_back,
             still_fetching: &[],
             held_before: &[],
+            positions: &self.world.positions,
             is_gated: has_gate && next_percent.is_some(),
             boats: &boats,
             next_size,

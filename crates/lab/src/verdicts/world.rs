@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use driftnet_base::{BoatId, Rng};
+use driftnet_base::{BoatId, Coordinates, Position, Rng};
 use driftnet_verdict::{Candidate, Order, Style, cohort_size, draw};
 use rand::{RngExt, seq::SliceRandom};
 
@@ -26,6 +26,7 @@ pub struct World {
     pub story: Story,
     pub seed: u64,
     pub boats: Vec<Fate>,
+    pub positions: Vec<(BoatId, Position)>,
     /// Standard normal values, and the story's noise.
     normal: Vec<f64>,
     noise: Vec<f64>,
@@ -82,7 +83,8 @@ impl World {
         };
         let noise = normal.iter().map(|&it| if story.scores.has_heavy_tails { tailed(dice) } else { it });
         let noise = noise.map(|it| it * story.scores.noise).collect();
-        let mut world = Self { boats: vec![Fate::default(); story.boats], story, seed, normal, noise };
+        let boats = vec![Fate::default(); story.boats];
+        let mut world = Self { boats, positions: Vec::new(), story, seed, normal, noise };
         world.cast();
         world.place(dice);
         world
@@ -152,6 +154,9 @@ impl World {
         let centres: Vec<[f64; 2]> = (0..self.boats.len().div_ceil(CLUSTER)).map(|_| dice.random()).collect();
         let near = |boat: usize| centres[boat / CLUSTER].map(|it: f64| it + 0.05 * standard_normal(dice));
         let places: Vec<_> = (0..self.boats.len()).map(near).collect();
+        // The sea is a degree wide.
+        let position = |&[longitude, latitude]: &[f64; 2]| Position::new(Coordinates { latitude, longitude });
+        self.positions = (0..).map(id).zip(places.iter().filter_map(position)).collect();
         let scores = self.story.scores;
         for fate in &mut self.boats {
             fate.level = 0.95

@@ -145,9 +145,7 @@ fn a_sickness_of_scattered_boats_is_recalled_at_whatever_age_it_comes() {
     all_end_rightly("on a seventh of the boats, after", &[], 4);
 }
 
-/// An open bug: see journal/442-a-late-sickness-of-some-boats.md.
 #[test]
-#[should_panic(expected = "were not recalled")]
 fn and_if_it_comes_by_the_clock() {
     let row = &named("on a seventh of the boats, at dusk", &[], 4)[0];
     assert!(row.recalled() == 4, "some were not recalled: {row}");

@@ -77,6 +77,9 @@ impl Judging {
                 followed.iter().flat_map(|(_, stage)| stage.plan.lots.held.iter().map(BoatId)),
             ),
             boats: &boats,
+            positions: &Vec::from_iter(
+                boats.iter().filter_map(|it| Some((it.id, track.reports.current(it.id)?.position?))),
+            ),
             next_size: prospect
                 .next_percent
                 .and_then(|it| next_size(track, release.version, it, boats.len())),

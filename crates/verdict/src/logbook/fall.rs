@@ -88,14 +88,29 @@ impl Logbook {
         self.saved.past.inherited_gain = self.has_fallen().then_some(gain);
     }
 
-    /// Whether any of these values is more than half a drop worse than before the boat was last staged.
+    /// Whether any of these values is more than half a drop worse than before the boat was last staged. A stage whose baseline
+    /// is still to be taken does not count, or its boats would end their recovery before their controls.
     pub(super) fn is_below_baseline(&self, values: &[(&str, f64)]) -> bool {
         let gain = |&(name, value): &(&str, f64)| {
-            let newest = self.role.stagings.first()?;
-            let (tag, metric) = newest.metrics.iter().find(|(_, it)| it.name == name)?;
-            Some(metric.gain(self.baseline_for(newest)?.mean(*tag)?, value))
+            self.role.stagings.iter().find_map(|staging| {
+                let (tag, metric) = staging.metrics.iter().find(|(_, it)| it.name == name)?;
+                Some(metric.gain(self.baseline_for(staging)?.mean(*tag)?, value))
+            })
         };
         values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
+    }
+
+    /// Whether the version that the boat is leaving had scores that leave nothing to recover from.
+    pub(super) fn was_well(&self, now: Time) -> bool {
+        let from = self.back(now, WINDOW_SLOTS[0]);
+        let levels = self
+            .role
+            .metrics
+            .iter()
+            .map(|(tag, it)| Some((it.name.as_str(), self.samples.mean(*tag, from)?)));
+        levels
+            .collect::<Option<Vec<_>>>()
+            .is_some_and(|it| !self.has_fallen() && !self.recovery.is_on(now) && !self.is_below_baseline(&it))
     }
 
     fn worst(&self, level_of: impl Fn(Tag) -> Option<f64>) -> Option<Loss> {

@@ -149,9 +149,9 @@ impl Logbook {
         // Nothing that was measured on a version that the boat has had to leave is the older version's.
         let is_revert = self.saved.version > Some(version);
         if is_revert {
+            self.recovery = if self.was_well(now) { Recovery::default() } else { Recovery::begin(now) };
             self.forget_troubles();
             self.samples = Samples::default();
-            self.recovery = Recovery::begin(now);
         }
         self.saved.version = Some(version);
         if let Some(left) = left {

@@ -1,7 +1,8 @@
 //! The time after a revert in which low scores may be left over from the version that the boat has had to leave.
 //!
 //! Whether a sample counts never depends on its own value. A boat that kept only its better samples would hide the weather.
-//! So no sample counts until the recovery is over, and only earlier samples decide when that is.
+//! So no sample counts until the recovery is over, and only earlier samples decide when that is. A boat that scored well
+//! until it left has nothing to recover from.
 
 use driftnet_base::{Time, seconds};
 

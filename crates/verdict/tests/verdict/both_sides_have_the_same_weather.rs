@@ -1,8 +1,12 @@
 //! A comparison is fair only if no sample was chosen by its value, and both sides measured in the same minutes.
 
+use driftnet_base::BoatId;
 use driftnet_verdict::*;
 
-use crate::fleet::{Fleet, WELL, sick, time};
+use crate::{
+    fleet::{Fleet, WELL, sick, time},
+    voyage::Voyage,
+};
 
 /// The report of a boat that reverts, and then has these scores.
 fn after_a_revert(scores: &[f64]) -> Measurements {
@@ -76,4 +80,53 @@ fn nor_do_failures_of_health_that_the_controls_had_no_chance_to_share() {
     }
     fleet.sail(20, |_| WELL);
     assert_eq!(fleet.recall(), None);
+}
+
+#[test]
+fn a_storm_over_three_canaries_and_the_few_boats_around_them_recalls_nothing() {
+    for (reach, is_recalled) in [(0, true), (2, false)] {
+        let mut fleet = Fleet::new(100);
+        let canaries = [10, 50, 90];
+        fleet.stage(3, &canaries.map(BoatId), Style::ByHand);
+        fleet.line_up(|id| id.0);
+        fleet.sail(
+            200,
+            |boat| if canaries.iter().any(|it| it.abs_diff(boat.id.0) <= reach) { 0.5 } else { WELL },
+        );
+        assert_eq!(fleet.recall().is_some(), is_recalled);
+    }
+}
+
+/// Twelve boats go back from version 3, on which they had this score, and a squall comes. Ten seconds later a third of them are
+/// staged for version 4. Returns how long each then waits for its baseline.
+fn waits_for_a_baseline(on_third: f64) -> Vec<u32> {
+    let mut voyage = Voyage::new(12);
+    for (version, score) in [(2, WELL), (3, on_third)] {
+        voyage.stage_all(version);
+        voyage.sail(400, |_| score);
+    }
+    voyage.roll_back(3);
+    voyage.sail(10, |_| 0.85);
+    voyage.stage(4, 4, &[], Style::ByHand);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+    let mut waits = vec![0; 12];
+    for _ in 0..40 {
+        voyage.sail(10, |_| 0.85);
+        for (boat, wait) in voyage.boats.iter().zip(&mut waits) {
+            *wait += 10 * u32::from(boat.logbook.needs_baseline(time(voyage.now)));
+        }
+    }
+    waits
+}
+
+#[test]
+fn canaries_recover_from_a_revert_no_sooner_than_their_controls() {
+    let waits = waits_for_a_baseline(0.5);
+    assert!(waits.iter().all(|&it| it == waits[0]), "{waits:?}");
+}
+
+#[test]
+fn and_neither_has_anything_to_recover_from_if_the_version_had_scored_well() {
+    let waits = waits_for_a_baseline(WELL);
+    assert!(waits.iter().all(|&it| it <= 30), "{waits:?}");
 }

@@ -1,5 +1,6 @@
 //! Lasting falls accuse a release if the boats beside them are steady, even if those run it too.
 
+use driftnet_base::BoatId;
 use driftnet_verdict::*;
 
 use crate::fleet::{Fleet, Member, WELL};
@@ -124,4 +125,41 @@ fn a_storm_over_a_region_that_begins_as_a_stage_switches_recalls_nothing() {
         fleet.stage(size, &[], ROLLOUT);
         assert!(!recalls(&mut fleet, 600, |boat| boat.id.0 <= 20), "{size}: {:?}", fleet.recall());
     }
+}
+
+/// A seventh of 200 boats fall at one moment, an hour after a rollout that held six back.
+fn is_recalled_at_dusk(hold_back: usize, place: impl Fn(BoatId) -> u16) -> bool {
+    let mut fleet = Fleet::new(200);
+    for (size, hold_back) in [(6, 0), (200, hold_back)] {
+        fleet.stage(size, &[], Style::Rollout { hold_back });
+        fleet.sail(300, |_| WELL);
+    }
+    fleet.has_passed = true;
+    fleet.sail(3600, |_| WELL);
+    fleet.line_up(place);
+    recalls(&mut fleet, 600, |boat| boat.runs == Runs::This && boat.id.0 % 7 == 0)
+}
+
+#[test]
+fn late_falls_that_lie_scattered_on_the_water_are_recalled_whenever_they_come() {
+    assert!(is_recalled_at_dusk(6, |id| id.0));
+}
+
+#[test]
+fn but_not_if_those_boats_have_sailed_off_together_or_cannot_be_placed_or_none_is_held_back() {
+    assert!(!is_recalled_at_dusk(6, |id| id.0 + if id.0 % 7 == 0 { 1000 } else { 0 }));
+    assert!(!is_recalled_at_dusk(6, |_| 0));
+    assert!(!is_recalled_at_dusk(0, |id| id.0));
+}
+
+/// The boats of the last stage take no samples in the moments before they switch.
+#[test]
+fn a_storm_over_a_region_that_comes_during_its_checks_recalls_nothing() {
+    let mut fleet = Fleet::new(400);
+    fleet.stage(12, &[], ROLLOUT);
+    fleet.sail(900, |_| WELL);
+    fleet.stage(60, &[], ROLLOUT);
+    fleet.sail(900, |_| WELL);
+    fleet.stage(400, &[], ROLLOUT);
+    assert!(!recalls(&mut fleet, 600, |boat| boat.id.0 <= 100), "{:?}", fleet.recall());
 }

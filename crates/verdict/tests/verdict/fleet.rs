@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use driftnet_base::{BitSet, BoatId, Rng, Time, seconds};
+use driftnet_base::{BitSet, BoatId, Coordinates, Position, Rng, Time, seconds};
 use driftnet_verdict::*;
 
 pub const WELL: f64 = 0.95;
@@ -17,6 +17,7 @@ pub struct Fleet {
     pub in_transit_until: Clock,
     pub has_passed: bool,
     pub held_before: Vec<BoatId>,
+    pub positions: Vec<(BoatId, Position)>,
     pub stages: Vec<(Option<BitSet>, Plan)>,
     pub boats: Vec<Member>,
     /// What the last finding left for the next.
@@ -79,6 +80,7 @@ impl Fleet {
             next_size: None,
             has_passed: false,
             held_before: Vec::new(),
+            positions: Vec::new(),
             in_transit_until: Clock::default(),
             stages: Vec::new(),
             boats,
@@ -87,6 +89,12 @@ impl Fleet {
         };
         fleet.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
         fleet
+    }
+
+    /// The boats report that they lie in a line, so many hundreds of metres from its start.
+    pub fn line_up(&mut self, place: impl Fn(BoatId) -> u16) {
+        let at = |id| Position::new(Coordinates { latitude: f64::from(place(id)) / 1000.0, longitude: 0.0 });
+        self.positions = self.boats.iter().map(|boat| (boat.id, at(boat.id).unwrap())).collect();
     }
 
     pub fn views(&self) -> Vec<Stage<'_>> {
@@ -151,6 +159,7 @@ impl Fleet {
             newer_rolled_back: &[],
             still_fetching: &[],
             held_before: &self.held_before,
+            positions: &self.positions,
             is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,

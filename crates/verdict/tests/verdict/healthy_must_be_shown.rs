@@ -197,3 +197,24 @@ fn no_number_of_other_metrics_hides_a_watched_one() {
         assert!(fleet.recall().is_some(), "{classes} classes");
     }
 }
+
+/// A region has a fine spell just before one of two stages. Its boats of that stage then score this.
+fn passes_after_a_fine_spell(before_the_last: bool, later: f64) -> bool {
+    let mut fleet = Fleet::new(200);
+    let spell = |is_on: bool| move |boat: &Member| if is_on && boat.id.0 <= 80 { 0.99 } else { 0.9 };
+    fleet.sail(400, spell(!before_the_last));
+    fleet.stage(50, &[], Style::Rollout { hold_back: 0 });
+    let first = fleet.staged();
+    fleet.sail(400, spell(before_the_last));
+    fleet.stage(200, &[], Style::Rollout { hold_back: 0 });
+    let is_lucky = |boat: &Member| boat.id.0 <= 80 && first.contains(&boat.id) != before_the_last;
+    passes(&mut fleet, 900, |boat| if is_lucky(boat) { later } else { 0.9 })
+}
+
+#[test]
+fn a_fine_spell_in_one_stages_baselines_does_not_hold_up_the_last_stage_or_excuse_more_than_itself() {
+    for before_the_last in [true, false] {
+        assert!(passes_after_a_fine_spell(before_the_last, 0.9), "{before_the_last}");
+        assert!(!passes_after_a_fine_spell(before_the_last, 0.8), "{before_the_last}");
+    }
+}

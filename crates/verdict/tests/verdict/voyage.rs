@@ -146,6 +146,7 @@ impl Voyage {
             newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),
             still_fetching: &[],
             held_before: &[],
+            positions: &[],
             is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
             next_size: None,
