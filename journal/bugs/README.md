@@ -230,8 +230,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 7. Thin evidence | A fleet with a past gets more wrong or stuck verdicts than the aim | partly fixed | [348](../348-a-fleet-with-a-past.md) |
 | 7. Thin evidence | Short soaks take longer than the tests of 0.1.0 allowed | open | [362](../362-the-old-demands.md) |
 | 7. Thin evidence | A squall just after a revert recalls the good fallback | fixed | [441](../441-no-sample-is-chosen-by-its-value.md) |
-| 7. Thin evidence | A slow `check` recalls good releases | partly fixed | [441](../441-no-sample-is-chosen-by-its-value.md) |
-| 7. Thin evidence | A late sickness of scattered boats is never recalled. Left: it comes by the clock, or all switched in one stage | partly fixed | [442](../442-a-late-sickness-of-some-boats.md) |
+| 7. Thin evidence | A slow `check` recalls good releases | fixed | [441](../441-no-sample-is-chosen-by-its-value.md), [521](../521-the-boats-around-a-fall.md) |
+| 7. Thin evidence | A late sickness of scattered boats is never recalled. Left: boats with no positions, or no holdback | partly fixed | [442](../442-a-late-sickness-of-some-boats.md), [521](../521-the-boats-around-a-fall.md) |
 | 7. Thin evidence | A late sickness of one island is taken for a storm | limit | [442](../442-a-late-sickness-of-some-boats.md) |
 | 7. Thin evidence | One captured control recalls a good release | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
 | 7. Thin evidence | A widened stage is never judged beside its steady boats | fixed | [443](../443-five-smaller-faults-of-the-verdict.md) |
@@ -610,7 +610,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold. Left: its clock stopped too, no boat had heard its order, and that had a length | partly fixed | [530](../530-which-of-two-holds-came-first.md) |
-| 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | open | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | fixed | [521](../521-the-boats-around-a-fall.md) |
+| 26. Found since 0.3.0 | With a sister's `data/` and both disks full, a boat cannot save its record, and a restart forgets its loads (swarm seed 3956000038) | open | [422](../422-the-service-record.md) |
 | 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
