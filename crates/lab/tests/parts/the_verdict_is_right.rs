@@ -165,9 +165,7 @@ fn no_uneven_storm_recalls_a_good_release() {
     assert!(recalled == 0, "an uneven storm recalled {recalled} good releases");
 }
 
-/// An open bug: see journal/348-a-fleet-with-a-past.md.
 #[test]
-#[should_panic(expected = "over 2% were recalled")]
 fn few_good_releases_are_recalled_in_a_fleet_with_a_past() {
     let good = rows(&Options { past: true, ..options("", &[100], 80) }).next().unwrap();
     assert!(50 * good.wrong() <= good.outcomes.len(), "over 2% were recalled: {good}");
