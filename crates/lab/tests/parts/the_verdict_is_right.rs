@@ -145,9 +145,7 @@ fn a_sickness_of_scattered_boats_is_recalled_at_whatever_age_it_comes() {
     all_end_rightly("on a seventh of the boats, after", &[], 4);
 }
 
-/// An open bug: see journal/442-a-late-sickness-of-some-boats.md.
 #[test]
-#[should_panic(expected = "were not recalled")]
 fn and_if_it_comes_by_the_clock() {
     let row = &named("on a seventh of the boats, at dusk", &[], 4)[0];
     assert!(row.recalled() == 4, "some were not recalled: {row}");
@@ -167,9 +165,7 @@ fn no_uneven_storm_recalls_a_good_release() {
     assert!(recalled == 0, "an uneven storm recalled {recalled} good releases");
 }
 
-/// An open bug: see journal/348-a-fleet-with-a-past.md.
 #[test]
-#[should_panic(expected = "over 2% were recalled")]
 fn few_good_releases_are_recalled_in_a_fleet_with_a_past() {
     let good = rows(&Options { past: true, ..options("", &[100], 80) }).next().unwrap();
     assert!(50 * good.wrong() <= good.outcomes.len(), "over 2% were recalled: {good}");
