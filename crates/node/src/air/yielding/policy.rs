@@ -19,8 +19,8 @@ const BESIDE_BUSY_RELAYS: f64 = 0.3;
 const WITHIN_A_CAP: f64 = 0.5;
 /// Short rests take at least this share of the time, and so many times the load besides. Hidden hosts also collide with
 /// each other, and retry.
-const SHORT_RESTS: f64 = 0.24;
-const SHORT_RESTS_FOR_LOAD: f64 = 1.5;
+const SHORT_RESTS: f64 = 0.23;
+const SHORT_RESTS_FOR_LOAD: f64 = 1.6;
 /// Past this load the hosts' retries begin to fill the rests, which must grow twice as fast.
 const HEAVY: f64 = 0.2;
 /// Short spells take a whole number of these parts of the air, so that neighbours agree on the period.
