@@ -1,0 +1,142 @@
+# 570. Room for other traffic
+
+On a channel that also carries vessel control, a delivery lost up to 95% of its messages, and took twice as long or never
+finished ([501](501-other-traffic-in-the-lab.md)). A cap made that little better, and collapsed. A station now makes room by
+itself.
+
+Unless it says otherwise, a figure is one simulated run with seed 1, of 15 MB to `bay` (100 boats, 297 s in silence) or to a
+strip of 120 boats and nine hops (250 s). *Loss* is the points added in the worst minute. Runs vary by about 7% in time.
+
+## The result
+
+@RESULT@
+
+## How long a spell may be
+
+A message is lost when its addressee hears a sender that its own host does not, through all seven tries. Those begin about
+0, 1.5, 3, 6, 10, 16 and 27 ms after it was queued. Before any code, we drew such tries against a fixed pattern, and failed a
+clear try 24% of the time. These are the percents lost by a message whose addressee hears a hidden sender:
+
+| Share of the time | 1 symbol in a spell | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| 0.7 | 28 | 22 | 23 | 25 |
+| 0.6 | 12 | 11 | 14 | 15 |
+| 0.45 | 2.8 | 4.3 | 5.3 | 8.9 |
+| 0.35 | 1.3 | 1.9 | 3.6 | 6.7 |
+
+The load is not in that sum, so even a heartbeat gets full rests. The simulator then chose among the candidates:
+
+| Traffic | Symbols; share | Strip: seconds, loss | `bay` | |
+|---|---|--:|--:|---|
+| `even`, 5% | 2; 0.7 | 474, 3.7 | | |
+| | **2; 0.6** | 495, 1.6 | 639, 3.2 | Chosen. `bay` is just over the target. |
+| | 2; 0.55 | 530, 1.1 | 699, 2.3 | |
+| | 1; 0.6 | 571, 2.4 | 657, 3.7 | We had expected this to tie. |
+| | 3; 0.6 | 532, 2.1 | 666, 3.6 | |
+| `even`, 10% | 2; 0.6 | 679, 3.0 | 959, 6.7 | |
+| | **2; 0.55** | 732, 2.0 | 941, 3.6 | Chosen |
+| `relayed`, 10% | 1; 0.45 | 689, 5.8 | 777, 7.2 | At 1,000 boats: 2,016 s, 17.2 |
+| | 1; 0.4 | 844, 5.8 | 864, 5.2 | |
+| | 2; 0.4 | 801, 5.7 | 878, 4.6 | |
+| | **1; 0.35** | 989, 4.2 | 985, 3.4 | Chosen |
+| | 2; 0.35 | 1,044, 5.0 | 1,148, 4.6 | |
+
+We guessed that clocks which disagree were eating the rests. With a tenth of the jitter the loss was the same. We also
+guessed that control slots did much of the harm, since all of the fleet's beacons go at once. So we counted why each try of
+each lost hop had failed:
+
+| Of seven tries | A symbol | Driftnet's talk | Another control frame | The link |
+|---|--:|--:|--:|--:|
+| `even`, 5%, `bay` | 5.5 | 0.03 | 0.8 | 0.6 |
+| `relayed`, 10%, 9 MB to 1,000 boats | 2.7 | 0.35 | 2.8 | 1.2 |
+| The same traffic with gates, `bay` | 3.0 | 0.12 | 3.4 | 0.5 |
+
+Talk spoils at most one try in twenty, so control slots were left as they are. They are already spread thinner, since they
+stretch with the slots. Relayed messages use up their early tries on each other near shore, where two hidden hosts retry in
+step. Only a lower share saves the late tries.
+
+## Where the rests live
+
+| Option | Verdict |
+|---|---|
+| The cap's rests, with a shorter period and a duty that the coordinator varies | A boat on 0.3.0 refuses a schedule with any duty but its own, so it would starve. A false coordinator could also take the rests away. |
+| Each sender skips slots, and listeners take that for loss | Old boats can follow, but the delivery ratio falls to a quarter, which is the limit of what a schedule may say. |
+| **Each sender keeps its own spells, and the coordinator slows the slots** | Chosen. 0.3.0 accepts slots of twice the nominal length, and then rests after each symbol without knowing it. Below a share of 0.5 the remaining slots are skipped. No message of the transfer changed. |
+
+A schedule's lease must still expire within 80 s on the air, or old boats would refuse it. A yielding boat keeps it for as much
+longer as its rounds are.
+
+**The probe** sends no batches beside other traffic. Six seconds of them would cost relayed messages about five points of
+their minute, and their timings are stretched anyway. So the spells trust `radio.rate`, as a cap does.
+
+**Under a cap** the spells take at most half of the cap's own spells. Two senders that defer to each other then fit, so the slow
+start, which took other traffic for a rival, is not needed. The strip with a cap of 0.8 and `even` 10% then finished, in 1,569 s.
+But 26 turns had been blamed on a rival after waiting behind their own host's retries, and boats learnt to avoid senders that
+were not there. A symbol must now be 100 ms late. @CAP@
+
+## Where the seconds go
+
+The first version took 595 s on the strip at 5%, where 250 s over the share is 417. Rounds were fitted to shore's listeners,
+which have few hidden hosts. Elsewhere they fell short, and there were 90 rounds for the silent run's 65.
+
+| Change, alone | Seed 1 | Seed 2 |
+|---|--:|--:|
+| None | 595 | 595 |
+| Follow the worst place once it is 2% worse, and not 8% | 497 | 583 |
+| A margin of 7 standard deviations, and not 3 | 490 | 547 |
+| Of 9 | 523 | 508 |
+
+We kept both: rounds follow any worse place, and have 5% more to spare. More margin pushes the busiest link past two copies.
+
+So the time is the silent time, over the share, times about 1.2 at 5% and 1.5 at 10%. That last factor is symbols that hidden
+hosts spoil. A relay at the edge of its sender's range has about 60% of its neighbours hidden, and each of their frames ruins
+any symbol that begins within 7 ms before it ends. **It also sets the copies:** at 10%, only about 57% of the symbols
+arrive, so sending each chunk once already costs 1.8 copies. On `bay` the busiest link carried 2.1 to 2.2, against a promise of two.
+
+| Not built | Why |
+|---|---|
+| Symbols of half the length | By the same sum, 9% more would arrive at 10%, for 5% more headers, and with a new format. |
+| Rests only where there is traffic | The last boat waits for the slowest place that its chunks cross, and relayed traffic is heaviest at shore. Only traffic over a fifth of the air is yielded to locally. |
+
+## With gates
+
+A spell and its rest take 200 ms. Beside messages that go one hop, rests of 5% and 2.5 times the load lost 1.0 to 2.0 points.
+Relayed messages needed far more, and nothing else helped:
+
+| `relayed`, 10% | Strip: seconds, loss | `bay` |
+|---|--:|--:|
+| The share for one hop, about 0.65 | 395, 8.9 | 484, 12.3 |
+| 0.6 | 419, 4.4 | 528, 4.5 |
+| 0.6, with a period of 100 ms | 442, 6.5 | 561, 5.9 |
+| 0.6, with a period of 240 ms | 482, 5.1 | 520, 4.8 |
+| 0.6, and the gate shuts 20 ms early | 417, 5.3 | 527, 4.2 |
+| 0.6, and relayed frames are spread over more of the rest | 426, 6.0 | 523, 5.4 |
+| **0.5** | 492, 2.6 | 627, 2.8 |
+
+## Sensing
+
+A host sees only its own frames. At 5% among 100 neighbours each sends one every three seconds, so "a frame a second" would
+miss it. A thin trickle therefore counts if the crowd, sending as much, would take 1% of the air. The load is the sum of what
+the neighbours say that their own hosts send.
+
+One share for all traffic would have cost messages that go one hop 70% more time. No counter says how far a message goes, but a
+relay's two counters rise together, second by second, and those of a host that sends and receives by chance do not.
+Anything steady that shore's own host sends counts as relayed too. Requests with answers, and regular heartbeats both ways,
+also look relayed, which errs towards control. Many received broadcasts can hide a relay, and then only shore's rule is left.
+
+A sighting crosses the whole fleet. It holds a time to live, so it is added as a frame leaves, and not when a hello begins its
+wait for a beacon. That wait would have been added to its life at every hop.
+
+## Other air
+
+| The strip, seed 3 | Silent | `even`, 5%: seconds, loss | `relayed`, 10% |
+|---|--:|--:|--:|
+| Physical, with sense 1.3 | 266 | 498, 0.4 | 865, 3.0 |
+| Fades of 200 ms | 286 | 490, 0.0 | 840, 0.4 |
+| The whole fleet starts 1 s before the release | | 522, 2.7 | 945, **18.6** |
+
+The last row is the half minute that sensing takes. `even` at 1% took 455 s and lost 1.3 points. At 25% it took 1,885 s, lost
+12 points and carried 3.4 copies, after which we made the rests grow faster past 20%. @HEAVY@
+
+A captured boat that claims heavy traffic slows the fleet to the share for relayed messages, and its neighbours to the floor. @LIAR@
+No signature could prevent that, since its claim may be true.
