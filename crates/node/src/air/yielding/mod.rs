@@ -256,3 +256,56 @@ impl Yielding {
 pub(super) fn is_a_greeting(messages: &[Message]) -> bool {
     messages.iter().any(|it| matches!(it, Message::GradientAdvert(_)))
 }
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::seconds;
+
+    use super::*;
+    use crate::wire::{GradientAdvert, Sighting};
+
+    const RADIO: Radio = Radio { kind: RadioKind::Channel, bits_per_second: 2_000_000, share: 1.0 };
+
+    fn word(gates: Gates) -> Message {
+        let sighting = Sighting { witness: BoatId(9), percent: 6, is_relayed: false, lasts_s: 200 };
+        Message::OtherTraffic(TrafficWord { own_load: 0, gates, sightings: vec![sighting] })
+    }
+
+    /// A station with a working gate, after two neighbours have said these things.
+    fn beside(said: [Message; 2]) -> Yielding {
+        let mut station = Yielding::new(RADIO);
+        station.handle_gate(Time(0), true);
+        (1..).zip(said).for_each(|(boat, message)| station.hear(Time(0), BoatId(boat), &[message]));
+        station.choose_spells(Time(0), 0.0);
+        station
+    }
+
+    /// Whether it sends long spells, and whether its gate holds traffic.
+    fn decided(station: &Yielding) -> (bool, bool) {
+        (station.spells.unwrap().are_gated, station.gated_spells.is_some())
+    }
+
+    #[test]
+    fn spells_are_long_only_if_every_gate_within_two_hops_works() {
+        let too_old_to_say = Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 0 });
+        let others = [word(Gates::AllInRange), word(Gates::Own), word(Gates::None), too_old_to_say];
+        let decisions = others.map(|other| decided(&beside([word(Gates::AllInRange), other])));
+        assert_eq!(decisions, [(true, true), (false, true), (false, true), (false, true)]);
+        assert_eq!(decided(&beside([word(Gates::Own), word(Gates::None)])), (false, false));
+    }
+
+    #[test]
+    fn a_gate_that_falls_silent_counts_as_broken() {
+        let mut station = beside([(); 2].map(|()| word(Gates::AllInRange)));
+        station.choose_spells(Time(0) + seconds(6), 0.0);
+        assert!(!station.status.long_spells && station.gates == Gates::None);
+    }
+
+    #[test]
+    fn a_station_whose_channel_is_its_own_heeds_no_word() {
+        let mut station = Yielding { stated: OtherTraffic::Absent, ..Yielding::new(RADIO) };
+        station.hear(Time(0), BoatId(1), &[word(Gates::None)]);
+        station.choose_spells(Time(0), 0.0);
+        assert!(station.spells.is_none() && station.word(Time(0)).is_none());
+    }
+}

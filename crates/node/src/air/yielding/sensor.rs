@@ -179,9 +179,10 @@ mod tests {
 
     #[test]
     fn ntp_and_a_crowds_arp_are_not_traffic() {
-        let ntp = |second: u64| 4 * u64::from(second < 16 && second % 2 == 0 || second % 64 == 0);
+        let ntp =
+            |second: u64| 4 * u64::from(second < 16 && second.is_multiple_of(2) || second.is_multiple_of(64));
         assert_eq!(
-            steady_at(300, |second| [ntp(second) + u64::from(second % 45 == 0), ntp(second) + 5]),
+            steady_at(300, |second| [ntp(second) + u64::from(second.is_multiple_of(45)), ntp(second) + 5]),
             None
         );
     }
