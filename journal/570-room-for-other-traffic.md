@@ -9,7 +9,23 @@ strip of 120 boats and nine hops (250 s). *Loss* is the points added in the wors
 
 ## The result
 
-@RESULT@
+Each row is one run of 45 MB to the 1,000 boats of the archipelago, where silence takes about 816 s. The last row of each kind has
+the shares that were kept. Those marked * had that share fixed by hand, on the code of a few commits earlier.
+
+| Traffic | Share | Seed | Seconds | Loss | Worst boat | Wait for a hop, ms | Busiest link | Target: seconds, loss |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `even`, 5% | 0.6 | 1 | 1,667 | 2.6 | 9.2 | 47 | 1.70 | 1,600, 3 |
+| `even`, 10% | 0.55 | 2 | 2,547 | 3.9 | 13.0 | 83 | 2.02 | 2,400, 5 |
+| `relayed`, 10% | 0.45 | 1 | 2,016 | 17.2 | | 56 | 1.50 | 2,000, 5 |
+| | 0.35 | 2 | 2,641 | 6.8 | 12.4 | 38 | 1.57 | |
+| Gates, `even`, 5% | About 0.75 | 2 | 1,095 | 1.6 | 7.9 | 206 | 1.39 | 1,100, 2 |
+| Gates, `even`, 10% | About 0.55 | 8801 | 1,509 | 2.1 | 11.3 | 190 | 1.46 | 1,400, 2 |
+| Gates, `relayed`, 10% | About 0.5 | 8801 | 1,624 | 3.4 | | 150 | 1.38 | 1,200, 3 |
+
+Where the two targets conflict, we kept control's loss and gave up the seconds. The roofline, which is the silent time over the free
+share, is 860 s at 5% and 910 s at 10%. Nothing here comes near it, because a rest must be long enough for retries, and not only for
+the traffic. On the strip, a silent run's history is the same byte for byte as before, and a rollback in mid-delivery reached the last
+boat in under half a second at 10%, with and without gates.
 
 ## How long a spell may be
 
@@ -34,11 +50,11 @@ The load is not in that sum, so even a heartbeat gets full rests. The simulator 
 | | 1; 0.6 | 571, 2.4 | 657, 3.7 | We had expected this to tie. |
 | | 3; 0.6 | 532, 2.1 | 666, 3.6 | |
 | `even`, 10% | 2; 0.6 | 679, 3.0 | 959, 6.7 | |
-| | **2; 0.55** | 732, 2.0 | 941, 3.6 | Chosen |
+| | 2; 0.55 | 732, 2.0 | 941, 3.6 | Too much at 1,000 boats, so **0.5** |
 | `relayed`, 10% | 1; 0.45 | 689, 5.8 | 777, 7.2 | At 1,000 boats: 2,016 s, 17.2 |
 | | 1; 0.4 | 844, 5.8 | 864, 5.2 | |
 | | 2; 0.4 | 801, 5.7 | 878, 4.6 | |
-| | **1; 0.35** | 989, 4.2 | 985, 3.4 | Chosen |
+| | 1; 0.35 | 989, 4.2 | 985, 3.4 | Too much at 1,000 boats, so **0.3** above a load of 7% |
 | | 2; 0.35 | 1,044, 5.0 | 1,148, 4.6 | |
 
 We guessed that clocks which disagree were eating the rests. With a tenth of the jitter the loss was the same. We also
@@ -71,8 +87,9 @@ their minute, and their timings are stretched anyway. So the spells trust `radio
 
 **Under a cap** the spells take at most half of the cap's own spells. Two senders that defer to each other then fit, so the slow
 start, which took other traffic for a rival, is not needed. The strip with a cap of 0.8 and `even` 10% then finished, in 1,569 s.
-But 26 turns had been blamed on a rival after waiting behind their own host's retries, and boats learnt to avoid senders that
-were not there. A symbol must now be 100 ms late. @CAP@
+But 26 turns had been blamed on a rival, and boats learnt to avoid senders that
+were not there. We guessed that the limit on lateness was too tight, and raised it to 100 ms, which changed nothing: 1,585 s. Every
+complaint was of 250 ms, the length of the cap's rest. A spell had sent the slot that began before that rest. Skipping it gave 1,088 s.
 
 ## Where the seconds go
 
@@ -101,6 +118,7 @@ arrive, so sending each chunk once already costs 1.8 copies. On `bay` the busies
 ## With gates
 
 A spell and its rest take 200 ms. Beside messages that go one hop, rests of 5% and 2.5 times the load lost 1.0 to 2.0 points.
+They are now three times the load.
 Relayed messages needed far more, and nothing else helped:
 
 | `relayed`, 10% | Strip: seconds, loss | `bay` |
@@ -119,7 +137,7 @@ A host sees only its own frames. At 5% among 100 neighbours each sends one every
 miss it. A thin trickle therefore counts if the crowd, sending as much, would take 1% of the air. The load is the sum of what
 the neighbours say that their own hosts send.
 
-One share for all traffic would have cost messages that go one hop 70% more time. No counter says how far a message goes, but a
+One share for all traffic would have cost messages that go one hop twice the time. No counter says how far a message goes, but a
 relay's two counters rise together, second by second, and those of a host that sends and receives by chance do not.
 Anything steady that shore's own host sends counts as relayed too. Requests with answers, and regular heartbeats both ways,
 also look relayed, which errs towards control. Many received broadcasts can hide a relay, and then only shore's rule is left.
@@ -136,7 +154,8 @@ wait for a beacon. That wait would have been added to its life at every hop.
 | The whole fleet starts 1 s before the release | | 522, 2.7 | 945, **18.6** |
 
 The last row is the half minute that sensing takes. `even` at 1% took 455 s and lost 1.3 points. At 25% it took 1,885 s, lost
-12 points and carried 3.4 copies, after which we made the rests grow faster past 20%. @HEAVY@
+12 points and carried 3.4 copies, after which we made the rests grow faster past 20%. It then took 1,872 s, with 9 points and 2.7 copies.
 
-A captured boat that claims heavy traffic slows the fleet to the share for relayed messages, and its neighbours to the floor. @LIAR@
+A captured boat that claims heavy traffic slows the fleet to the share for relayed messages, and its neighbours to the floor. The strip
+then took 1,085 and 1,075 s.
 No signature could prevent that, since its claim may be true.
