@@ -274,6 +274,11 @@ impl Medium {
         self.others.as_ref().map(|others| others.counters(station)).unwrap_or_default()
     }
 
+    /// Tells the station's gate of its rests, in the radio's time. Other traffic that is played alone meets no rests.
+    pub fn publish_rests(&mut self, station: Station, rests: Option<driftnet_base::Rests>) {
+        self.others.iter_mut().for_each(|others| others.publish_rests(self.now, station, rests));
+    }
+
     /// Lends out other traffic, which there must be.
     pub(super) fn with_others<T>(&mut self, act: impl FnOnce(&mut OtherTraffic, &Self) -> T) -> T {
         let mut others = self.others.take().expect("there is other traffic");

@@ -40,6 +40,7 @@ pub enum Pattern {
 pub enum Gate {
     None,
     EveryHop,
+    /// The radios forward by themselves, so a message meets only its first host's gate.
     Source,
 }
 
@@ -48,14 +49,14 @@ impl OtherTrafficSettings {
         self.share.0 > 0.0
     }
 
+    pub fn is_gated(&self) -> bool {
+        self.is_on() && self.gate != Gate::None
+    }
+
     pub(super) fn check(&self) -> Result<()> {
         ensure!(self.share.0 < 1.0, "share must be under 1");
         ensure!((1..=MAX_DATAGRAM as u64).contains(&self.size.0), "size must be from 1B to {MAX_DATAGRAM}B");
         ensure!(self.tries > 0, "tries must be 1 or more");
-        ensure!(
-            self.gate == Gate::None,
-            "gate must be \"none\": a gate opens in a station's rests, and stations do not yet say when they rest"
-        );
         Ok(())
     }
 }

@@ -73,11 +73,13 @@ struct Outbox {
     sent: Vec<Outgoing>,
     /// The boats that have something for the history or the backhaul.
     with_news: Vec<Station>,
+    notices: Vec<(Station, (RadioNumber, Option<driftnet_node::Rests>))>,
 }
 
 impl Outbox {
     fn collect_from(&mut self, boat: &mut Boat) {
         self.sent.append(&mut boat.sent);
+        self.notices.extend(boat.notices.drain(..).map(|notice| (boat.station, notice)));
         if !boat.lines.is_empty() || !boat.to_backhaul.is_empty() {
             self.with_news.push(boat.station);
         }
@@ -175,6 +177,7 @@ impl SimFleet {
             self.clones.readdress(&mut self.sent, &media(&mut self.radios));
             self.sent.iter().for_each(&mut tap);
             self.run_radio();
+            self.tell_the_gates();
         }
     }
 
@@ -250,6 +253,17 @@ impl SimFleet {
         self.radios.values_mut().for_each(|radio| radio.run_with_losses(self.now, &mut deliver));
         media(&mut self.radios).follow_the_first();
         self.lost.par_drain(..).with_min_len(MIN_FREES_PER_TASK).for_each(drop);
+    }
+
+    /// A gate hears of rests at the end of the window in which they were published, and so never before that.
+    fn tell_the_gates(&mut self) {
+        for outbox in self.outboxes.iter_mut().map(|outbox| outbox.get_mut().expect(UNPOISONED)) {
+            for (station, (radio, rests)) in outbox.notices.drain(..) {
+                media(&mut self.radios)
+                    .of(Some(radio))
+                    .for_each(|medium| medium.publish_rests(station, rests));
+            }
+        }
     }
 
     /// Lends a boat out for a change from outside. The boat gets a turn in the next window to act on it.

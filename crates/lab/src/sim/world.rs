@@ -30,6 +30,8 @@ pub(super) struct World {
     pub radios: Vec<Vec<(RadioNumber, Radio)>>,
     /// The first radio as it really is. Only the price of a captured boat's frames depends on this.
     pub true_radio: RadioSettings,
+    /// The radios on which each host has a gate.
+    pub gated: Vec<RadioNumber>,
     pub noise_only: bool,
     pub processor: Processor,
     pub transfer: driftnet_node::transfer::Config,
@@ -67,6 +69,11 @@ impl World {
             licences: Vec::new(),
             radios: scenario.radios_as_told(),
             true_radio: scenario.radio.clone(),
+            gated: scenario
+                .all_radios()
+                .filter(|it| it.other_traffic.is_gated())
+                .map(|it| it.number)
+                .collect(),
             noise_only: scenario.noise_only,
             processor: Processor::new(&scenario.fleet),
             transfer: scenario.transfer.clone(),

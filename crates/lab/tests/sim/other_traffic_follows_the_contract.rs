@@ -1,5 +1,6 @@
 //! The model of other traffic, mostly on a bare radio whose frames the test sends itself.
 
+use driftnet_base::{Rests, Time, millis};
 use driftnet_lab::{
     radio::{InterfaceCounters, MAX_DATAGRAM, OtherTrafficFigures, Radio},
     scenario::{Point, SHORE, Scenario, Station},
@@ -282,4 +283,34 @@ fn other_traffic_agrees_with_ns3() {
         // Where shore leaves next to no room, its queue decides the slowest journeys, and they vary widely.
         assert_near(ours.journey_s * 1e3, journey_ms, if period == 7_000 { 0.5 } else { 0.3 });
     }
+}
+
+/// Shore sends through the first 120 ms of every 200, and every station says that it rests in the last 70.
+fn beside_rests(boats: &[Point], traffic: &str) -> OtherTrafficFigures {
+    let mut air = Air::new(boats, "loss = 0.0", traffic);
+    air.idle(ZERO);
+    let rests = Rests { first: Time(130_000), length: millis(70), period: millis(200), until: Time::NEVER };
+    (0..=boats.len()).for_each(|station| air.radio.medium().publish_rests(station, Some(rests)));
+    air.deliver(3 * MINUTE, 200 * MILLISECOND, &Vec::from_iter((0..20).map(|frame| frame * 6 * MILLISECOND)));
+    air.figures()
+}
+
+#[test]
+fn a_gate_keeps_messages_from_a_hidden_sender_and_holds_none_for_a_period() {
+    let [open, gated] = ["none", "every-hop"]
+        .map(|gate| beside_rests(&LINE, &format!("share = 0.02, pattern = 'relayed', gate = '{gate}'")));
+    assert!(open.lost > 0.1 && gated.lost < 0.01, "{open:?} {gated:?}");
+    assert!((0.13..0.2).contains(&gated.delay_s), "{gated:?}");
+}
+
+#[test]
+fn relayed_messages_cross_several_hops_in_a_rest_and_only_every_hop_holds_them_again() {
+    let line = Vec::from_iter((1..=9).map(|boat| [0.9 * f64::from(boat), 0.0]));
+    let [every_hop, source] = ["every-hop", "source"]
+        .map(|gate| beside_rests(&line, &format!("share = 0.02, pattern = 'relayed', gate = '{gate}'")));
+    assert!(
+        source.journey_s + 0.2 < every_hop.journey_s && every_hop.journey_s < 1.0,
+        "{every_hop:?} {source:?}"
+    );
+    assert!(every_hop.lost + 0.05 < source.lost, "{every_hop:?} {source:?}");
 }

@@ -1,25 +1,28 @@
 //! Vessel control and telemetry: small messages at random moments, which share each station's radio and its queue.
 //!
 //! This module decides which messages there are, and keeps their record. The channel or the links carry each hop, and
-//! tell it what became of each try. `routes` says who sends to whom, and `alone` plays the same messages on a radio
-//! that carries nothing else, which is what the `figures` are measured against.
+//! tell it what became of each try. `routes` says who sends to whom, `gates` holds messages until a rest, and `alone`
+//! plays the same messages on a radio that carries nothing else, which is what the `figures` are measured against.
 //!
 //! Invariant: the messages depend only on the scenario and on the changes made to the medium, and never on what else
 //! is on the air.
 
 mod alone;
 mod figures;
+mod gates;
 mod routes;
 mod tally;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
+use driftnet_base::Rests;
+use driftnet_gate::Lane;
 pub use driftnet_node::InterfaceCounters;
 use rand::RngExt;
 
 pub(super) use self::alone::pace;
 pub use self::{alone::Record, figures::OtherTrafficFigures};
-use self::{routes::Routes, tally::Tally};
+use self::{gates::Gates, routes::Routes, tally::Tally};
 use super::{HEADERS, Medium, medium::Change};
 use crate::{
     scenario::{OtherTrafficSettings, Scenario, Station},
@@ -37,6 +40,16 @@ pub(super) struct Message {
     boat: Station,
     is_from_shore: bool,
     is_in_a_delivery: bool,
+}
+
+/// A message in a station's host. Those that are due together go in the order in which they came.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Held {
+    due: Micros,
+    came: Micros,
+    station: Station,
+    message: Message,
+    has_met_the_gate: bool,
 }
 
 /// A message on its way from one station to the next.
@@ -63,8 +76,9 @@ pub(super) struct OtherTraffic {
     /// For routes and births alone, so that no other throw can shift them.
     dice: Dice,
     jitter_dice: Dice,
-    /// The messages that stations have yet to hand to their radios, and when each will. A gate would put these off.
-    held: BinaryHeap<Reverse<(Micros, Station, Message)>>,
+    /// The messages that stations have yet to hand to their radios.
+    held: BinaryHeap<Reverse<Held>>,
+    gates: Gates,
     /// As on a real interface, a frame counts once however often it is tried, and neither acknowledgements nor frames for
     /// other stations count.
     counters: Vec<InterfaceCounters>,
@@ -84,6 +98,7 @@ impl OtherTraffic {
             dice: dice(scenario.seed, "other traffic", 0),
             jitter_dice: shifted_dice(scenario.seed, "other traffic's jitter", 0),
             held: BinaryHeap::new(),
+            gates: Gates::new(scenario),
             counters: vec![InterfaceCounters::default(); stations],
             tally: Tally::new(stations, scenario.warm_up.0),
             changes: Vec::new(),
@@ -92,7 +107,7 @@ impl OtherTraffic {
 
     pub fn next_change(&self) -> Micros {
         let next = self.next_routing.min(self.next_birth);
-        self.held.peek().map_or(next, |Reverse((at, ..))| next.min(*at))
+        self.held.peek().map_or(next, |Reverse(held)| next.min(held.due))
     }
 
     /// Does one thing that is due. Returns the hop that a station now hands to its radio, if that was it.
@@ -110,10 +125,10 @@ impl OtherTraffic {
                 is_from_shore: from != boat,
                 is_in_a_delivery: medium.is_counting(),
             };
-            self.held.push(Reverse((now, from, message)));
+            self.hand_over(now, from, message);
             self.await_birth(now);
         } else if self.next_change() <= now {
-            let Reverse((waits_since, from, message)) = self.held.pop()?;
+            let Held { came: waits_since, station: from, message, .. } = self.pass_the_gate(now)?;
             let Some(to) = self.routes.next_hop(from, &message) else {
                 self.lose(medium, &message);
                 return None;
@@ -124,6 +139,25 @@ impl OtherTraffic {
             ));
         }
         None
+    }
+
+    fn hand_over(&mut self, at: Micros, station: Station, message: Message) {
+        self.held.push(Reverse(Held { due: at, came: at, station, message, has_met_the_gate: false }));
+    }
+
+    /// Takes the message that is due, unless its host's gate is shut.
+    fn pass_the_gate(&mut self, now: Micros) -> Option<Held> {
+        let Reverse(held) = self.held.pop()?;
+        let lane = if held.came == held.message.born { Lane::Own } else { Lane::Relayed };
+        let due = if held.has_met_the_gate { now } else { self.gates.opens(now, held.station, lane) };
+        if due > now {
+            self.held.push(Reverse(Held { due, has_met_the_gate: true, ..held }));
+        }
+        (due == now).then_some(held)
+    }
+
+    pub fn publish_rests(&mut self, now: Micros, station: Station, rests: Option<Rests>) {
+        self.gates.publish(now, station, rests);
     }
 
     fn await_birth(&mut self, now: Micros) {
@@ -155,7 +189,7 @@ impl OtherTraffic {
         self.note_wait(medium, hop);
         let at = medium.now + medium.settings.delay(&mut self.jitter_dice);
         if !self.routes.ends_at(hop.to, &hop.message) {
-            self.held.push(Reverse((at, hop.to, hop.message)));
+            self.hand_over(at, hop.to, hop.message);
         } else if !medium.is_left_out(hop.message.boat) {
             self.tally.end(&hop.message, Some(at));
         }

@@ -1,6 +1,7 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
 mod copies;
+mod gate;
 mod tampering;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
 };
 
 use driftnet_node::{
-    Frame, Ledgers, OtherTraffic, Output, RadioNumber, Retention, Settings, Time,
+    Frame, Ledgers, OtherTraffic, Output, RadioNumber, Rests, Retention, Settings, Time,
     wire::{Body, Unsealed},
 };
 use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
@@ -58,6 +59,9 @@ pub(super) struct Boat {
     pub lines: Vec<(Micros, Happening)>,
     pub to_backhaul: Vec<(Micros, backhaul::Output)>,
     pub from_backhaul: Vec<backhaul::Input>,
+    /// The rests that it has published since they were last taken, in true time.
+    pub notices: Vec<(RadioNumber, Option<Rests>)>,
+    told_the_gate_at: Time,
     pub notebook: Option<Box<Notebook>>,
     /// Whether the lab has changed the boat since its last turn.
     pub is_disturbed: bool,
@@ -107,6 +111,8 @@ impl Boat {
             lines: Vec::new(),
             to_backhaul: Vec::new(),
             from_backhaul: Vec::new(),
+            notices: Vec::new(),
+            told_the_gate_at: Time(0),
             notebook: Notebook::new(station),
             is_disturbed: true,
             clone_of: None,
@@ -209,6 +215,7 @@ impl Boat {
             self.note([Happening::Exited { reason: "it panicked; see standard error".into() }]);
             Micros::MAX
         });
+        let own_turn = own_turn.min(self.tell_the_gate(world));
         inbox.drain(..arriving);
         self.jot(Notebook::take_events);
         inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
