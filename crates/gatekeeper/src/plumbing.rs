@@ -1,0 +1,138 @@
+//! The queues and the rules that lead traffic into them, which `ip`, `tc` and `nft` set up.
+//!
+//! ```text
+//! programs ─→ rules ──── Driftnet's frames, ARP, urgent traffic ───┬─→ the radio's own queue
+//!               └─→ a lane's queue, drained at RATE ───────────────┘
+//! ```
+//!
+//! Each lane is an IFB device, which hands a packet back to the interface that it came from, and drops any other.
+//!
+//! The kernel keeps two limits by itself. A queue is too small to hold anything for over a quarter of a second. And the
+//! rules lead traffic there only during a lease, which each closure renews, so a gate that is idle or dead is not in the path.
+
+use std::{process::Command, thread, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use driftnet_base::millis;
+use driftnet_gate::Lane;
+use nix::net::if_::if_nametoindex;
+
+/// In bytes a microsecond, which is 32 Mbps. A faster queue would need more ballast, and a slower one would brake the radio.
+pub const RATE: u32 = 4;
+/// A queue that has been idle lets this much time's worth through at once. That makes up for the kernel's late timers.
+pub const BURST: Duration = millis(1);
+/// A full queue takes this long to drain.
+pub const DEPTH: Duration = millis(250);
+const LEASE: Duration = millis(300);
+
+/// The EtherType that IEEE 802 sets aside for local experiments. Ballast and markers have it, and never reach the air.
+pub const ETHERTYPE: u16 = 0x88b5;
+/// What follows it in a marker that only tests the lanes, and in one that also renews the lease.
+pub const TEST_TAG: u32 = u32::from_be_bytes(*b"dng0");
+pub const LEASE_TAG: u32 = u32::from_be_bytes(*b"dng1");
+
+pub struct Plumbing {
+    pub radio: String,
+    index: u32,
+}
+
+pub fn bytes_in(time: Duration) -> usize {
+    time.as_micros() as usize * RATE as usize
+}
+
+impl Plumbing {
+    pub fn of(radio: &str) -> Result<Self> {
+        let is_plain = radio.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
+        ensure!(is_plain, "an interface's name may have only letters, digits and -_.");
+        let index = if_nametoindex(radio)
+            .with_context(|| format!("there is no interface {radio}; name one that is in `ip link`"))?;
+        Ok(Self { radio: radio.into(), index })
+    }
+
+    pub fn device(&self, lane: Lane) -> String {
+        format!("gate{}{}", self.index, if lane == Lane::Own { "own" } else { "fwd" })
+    }
+
+    fn table(&self) -> String {
+        format!("netdev driftnet_gate_{}", self.index)
+    }
+
+    pub fn install(&self) -> Result<()> {
+        let (rate, burst, depth) = (RATE * 8, bytes_in(BURST), bytes_in(DEPTH));
+        for device in Lane::ALL.map(|lane| self.device(lane)) {
+            run(&format!("ip link add {device} mtu 65000 txqueuelen 1000 type ifb"))?;
+            run(&format!("tc qdisc add dev {device} root handle 1: htb default 1"))?;
+            run(&format!(
+                "tc class add dev {device} parent 1: classid 1:1 htb rate {rate}mbit burst {burst} cburst {burst} quantum 65000"
+            ))?;
+            run(&format!("tc qdisc add dev {device} parent 1:1 bfifo limit {depth}"))?;
+            run(&format!("ip link set {device} up"))?;
+        }
+        nft(&self.rules())
+    }
+
+    fn rules(&self) -> String {
+        let (table, radio, lease_ms) = (self.table(), &self.radio, LEASE.as_millis());
+        let [own, relayed] = Lane::ALL.map(|lane| self.device(lane));
+        let marker = format!("ether type {ETHERTYPE:#x} @ll,112,32");
+        // Only a packet from a program on this host has a user.
+        let is_own = format!("meta skuid 0-{}", u32::MAX);
+        // The chain comes last, since a packet that returns from a lane meets no chain again.
+        // An urgent packet's copy is an ordinary one, or every relay would copy it again. It meets these rules from the top.
+        format!(
+            r#"table {table} {{
+                set lease {{ type iface_index; flags dynamic, timeout; size 8; }}
+                set ports {{ type inet_service; }}
+                chain egress {{
+                    type filter hook egress device "{radio}" priority 1000000
+                    {marker} {LEASE_TAG:#x} update @lease {{ meta oif timeout {lease_ms}ms }}
+                    {marker} {{ {TEST_TAG:#x}, {LEASE_TAG:#x} }} dup to "{own}" dup to "{relayed}" drop
+                    meta oif != @lease accept
+                    udp sport @ports accept
+                    udp dport @ports accept
+                    ip frag-off & 0x1fff != 0 accept
+                    ether type {{ arp, 0x888e }} accept
+                    icmpv6 type {{ nd-neighbor-solicit, nd-neighbor-advert }} accept
+                    ip dscp ef {is_own} ip dscp set cs0 dup to "{radio}" ip dscp set ef accept
+                    ip6 dscp ef {is_own} ip6 dscp set cs0 dup to "{radio}" ip6 dscp set ef accept
+                    ip dscp ef accept
+                    ip6 dscp ef accept
+                    {is_own} fwd to "{own}"
+                    fwd to "{relayed}"
+                }}
+            }}"#
+        )
+    }
+
+    /// From now on, frames to or from this UDP port are never held.
+    pub fn exempt(&self, port: u16) -> Result<()> {
+        nft(&format!("add element {} ports {{ {port} }}", self.table()))
+    }
+
+    /// Also removes what a gate that was killed has left. It lets the queues drain first, so no packet is lost.
+    pub fn remove(&self) -> Result<()> {
+        nft(&format!("add table {0}; delete table {0}", self.table()))?;
+        let mut devices = Lane::ALL.map(|lane| self.device(lane)).to_vec();
+        devices.retain(|device| if_nametoindex(device.as_str()).is_ok());
+        if !devices.is_empty() {
+            thread::sleep(2 * DEPTH);
+        }
+        devices.iter().try_for_each(|device| run(&format!("ip link delete {device}")))
+    }
+}
+
+fn nft(script: &str) -> Result<()> {
+    finish(Command::new("nft").arg(script)).context("the gate needs nftables, Linux 5.16 and CAP_NET_ADMIN")
+}
+
+fn run(line: &str) -> Result<()> {
+    let mut words = line.split(' ');
+    let program = words.next().expect("a split gives at least one");
+    finish(Command::new(program).args(words)).with_context(|| format!("`{line}` failed"))
+}
+
+fn finish(command: &mut Command) -> Result<()> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}
