@@ -30,6 +30,8 @@ pub struct Forecast {
     delivery_range: Range,
     /// Whether the forecast goes by this fleet's last releases, and not by the airtime.
     from_history: bool,
+    /// The share of the air that other traffic leaves.
+    air_left: f64,
     #[serde(skip)]
     may_be_late: bool,
 }
@@ -40,6 +42,7 @@ impl Forecast {
         base: impl Into<Option<Version>>,
         delta: &Delta,
         radio: Radio,
+        air_left: f64,
         past: &[PastDelivery],
     ) -> Self {
         let estimate = before_publishing(radio, past, delta.len);
@@ -53,6 +56,7 @@ impl Forecast {
             delivery_s: likely_s,
             delivery_range: range,
             from_history: is_from_history,
+            air_left,
             may_be_late,
         }
     }
@@ -72,6 +76,13 @@ impl fmt::Display for Forecast {
         let Self { version, base, delta_bytes, delivery_range, .. } = *self;
         let base = base.map_or("a withdrawn version".into(), |base| format!("version {base}"));
         writeln!(f, "Version {version} is a delta of {} from {base}.", ByteSize(delta_bytes).display().si())?;
+        if self.air_left < 1.0 {
+            writeln!(
+                f,
+                "It gets {:.0}% of the air, to leave room for other traffic.",
+                self.air_left * 100.0
+            )?;
+        }
         let time = range(delivery_range);
         if self.from_history {
             write!(f, "Going by this fleet's last releases, it should arrive in {time}.")

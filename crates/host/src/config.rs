@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{Coordinates, Hook, Position, RadioKind, RadioNumber, Retention, transfer};
+use driftnet_node::{Coordinates, Hook, OtherTraffic, Position, RadioKind, RadioNumber, Retention, transfer};
 use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
@@ -171,6 +171,30 @@ pub struct Radio {
     broadcast: Option<SocketAddrV4>,
     #[serde(default)]
     pub neighbours: Vec<SocketAddrV4>,
+    #[serde(default)]
+    pub other_traffic: StatedLoad,
+    /// A file with the counts of other traffic, in place of the interface's.
+    pub counters: Option<PathBuf>,
+    /// The gate's socket, if it is not where the packaged gate has it.
+    pub gate: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct StatedLoad(pub OtherTraffic);
+
+impl TryFrom<f64> for StatedLoad {
+    type Error = &'static str;
+
+    fn try_from(share: f64) -> Result<Self, Self::Error> {
+        match share {
+            0.0 => Ok(Self(OtherTraffic::Absent)),
+            0.0..1.0 => Ok(Self(OtherTraffic::Load(share))),
+            _ => {
+                Err("write the share of the air that other traffic takes, such as 0.1, or 0 if there is none")
+            }
+        }
+    }
 }
 
 fn default_share() -> f64 {

@@ -125,9 +125,13 @@ impl Track {
         self.tracker.as_ref().map(|tracker| &tracker.delivery)
     }
 
-    /// `None` if shore has only one radio.
+    /// `None` if shore has only one radio, and yields none of it.
     pub fn radios_as_one(&self, cx: &Context) -> Option<Radio> {
-        let own = Some(Vec::from_iter(cx.node.radios())).filter(|own| own.len() > 1)?;
+        let left = |(number, radio)| (number, cx.node.yielding(number).leaves(radio));
+        let own = Vec::from_iter(cx.node.radios().map(left));
+        if let [(_, only)] = own[..] {
+            return Some(only).filter(|&only| only != cx.node.radio());
+        }
         let boats = self.facts(cx).roster().boats;
         let reported = boats.iter().filter_map(|boat| Some(&self.reports.report(boat.id)?.radios[..]));
         Some(radios::as_one(&own, reported))

@@ -115,13 +115,14 @@ impl Client {
     }
 
     pub fn status(&self) -> Result<StationStatus> {
-        let Reply::Status { name, status, traffic, traffic_by_radio, fleet } = self.ask(Request::Status)?
+        let Reply::Status { name, status, traffic, traffic_by_radio, sharing, fleet } =
+            self.ask(Request::Status)?
         else {
             bail!(MISMATCH)
         };
         let is_controlled = status.controls_detector.unwrap_or(self.with_activate.contains(&self.track));
         let unconfirmed = status.running.is_some() && !is_controlled;
-        Ok(StationStatus { name, status, traffic, traffic_by_radio, unconfirmed, fleet })
+        Ok(StationStatus { name, status, traffic, traffic_by_radio, sharing, unconfirmed, fleet })
     }
 
     /// Whether a neighbour says in time that it has the same records. A record that only this computer has would be

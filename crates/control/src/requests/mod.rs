@@ -158,6 +158,8 @@ pub enum Reply {
         /// Empty from version 0.3.0 and earlier.
         #[serde(default)]
         traffic_by_radio: Vec<RadioTraffic>,
+        #[serde(default)]
+        sharing: Vec<crate::status::sharing::Sharing>,
         fleet: Option<FleetView>,
     },
     Records {

@@ -14,6 +14,7 @@ mod offers;
 mod overview;
 pub mod radios;
 mod recall;
+pub mod sharing;
 pub mod shores;
 mod tracks;
 pub mod unreverted;
@@ -45,6 +46,8 @@ pub struct StationStatus {
     /// Of all radios together.
     pub traffic: Traffic,
     pub traffic_by_radio: Vec<RadioTraffic>,
+    /// One for each radio that is a channel.
+    pub sharing: Vec<sharing::Sharing>,
     /// The station is a boat with no `activate`, so nothing tells its detector of the version that it is said to run.
     pub unconfirmed: bool,
     /// Only at shore.
@@ -95,6 +98,7 @@ impl fmt::Display for StationStatus {
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
         radios::lines(self).iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        sharing::lines(self).try_for_each(|line| writeln!(f, "{line}"))?;
         if !status.labels.is_empty() {
             writeln!(f, "Labels: {}.", words::labels(&status.labels))?;
         }

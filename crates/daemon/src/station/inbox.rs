@@ -22,6 +22,7 @@ const CAPACITY: usize = 64;
 
 pub enum Input {
     Backhaul(driftnet_shore::backhaul::Input),
+    Counters(driftnet_node::RadioNumber, driftnet_node::InterfaceCounters),
     Done(Done),
     Detector(Exit),
     /// Something other than the node's last command may have changed what the track's detector has.

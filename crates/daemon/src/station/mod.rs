@@ -24,6 +24,7 @@ mod position;
 mod protocol_loop;
 mod radios;
 mod server;
+mod sharing;
 mod signers;
 mod spool;
 mod starting;
@@ -76,6 +77,7 @@ use self::{
     operator::Operator,
     protocol_loop::{Clock, ProtocolLoop},
     radios::Radios,
+    sharing::Sharer,
     signers::Signers,
     tracks::Tracks,
     upgrade::{Handover, Launcher, Upgrader},
@@ -187,6 +189,7 @@ fn start(
     let bookmark = (role == Role::Shore).then(|| Keeper::start(config, &charter, &mut node)).transpose()?;
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
     let station = ProtocolLoop {
+        sharers: Sharer::for_each_channel(config, &mut node, &post)?,
         handover: None,
         unsaved: (role == Role::Boat).then(|| Unsaved::of(config)),
         upgrader,

@@ -11,6 +11,7 @@ use driftnet_shore::{Patience, Station};
 use super::{
     radios::Radios,
     server::{ReplySender, VerifiedCall, VerifiedRequest},
+    sharing::Sharer,
 };
 
 pub struct Operator {
@@ -93,7 +94,7 @@ impl Operator {
     }
 
     /// Call at each turn of the loop.
-    pub fn answer_questions(&mut self, node: &mut Station, radios: &Radios, now: Time) {
+    pub fn answer_questions(&mut self, node: &mut Station, radios: &Radios, sharers: &[Sharer], now: Time) {
         let due = self.questions.extract_if(.., |it| node.may_answer(now, it.asked_at, it.patience));
         for Question { track, asked_at, answer, .. } in Vec::from_iter(due) {
             // A rotation may have removed the track meanwhile.
@@ -103,7 +104,15 @@ impl Operator {
                     let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
                     let traffic_by_radio = radios.traffic();
                     let traffic = traffic_by_radio.iter().map(|it| it.traffic).sum();
-                    Reply::Status { name: self.name.clone(), status, traffic, traffic_by_radio, fleet }
+                    let sharing = sharers.iter().map(|sharer| sharer.status(node)).collect();
+                    Reply::Status {
+                        name: self.name.clone(),
+                        status,
+                        traffic,
+                        traffic_by_radio,
+                        sharing,
+                        fleet,
+                    }
                 }
             });
         }

@@ -19,6 +19,7 @@ use super::{
     log, log_tail,
     operator::Operator,
     radios::Radios,
+    sharing::Sharer,
     signers::Signers,
     tracks::Tracks,
     upgrade::{self, Handover, Upgrader},
@@ -34,6 +35,7 @@ pub struct ProtocolLoop {
     pub node: shore::Station,
     pub clock: Clock,
     pub radios: Radios,
+    pub sharers: Vec<Sharer>,
     pub backhaul: Option<driftnet_backhaul::Backhaul>,
     pub workers: Workers,
     pub tracks: Tracks,
@@ -68,13 +70,17 @@ impl ProtocolLoop {
             {
                 begin.send(()).expect("its thread waits for this");
             }
-            let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
+            let due = self.sharers.iter().map(Sharer::deadline).fold(self.node.poll_timeout(), Time::min);
+            let timeout = self.clock.until(due).min(watchdog.time_left());
             let ready = inbox.sleep(self.radios.sockets(), timeout)?;
             self.node.set_wall_clock(self.clock.now(), unix_s());
             self.node.handle_time_of_day(self.clock.now(), unix_micros());
             RadioNumber::all()
                 .filter(|it| ready.datagrams[it.index()])
                 .for_each(|it| self.receive_waiting(it));
+            for sharer in &mut self.sharers {
+                sharer.follow(self.clock.now(), &mut self.node, &mut self.radios[sharer.radio].udp);
+            }
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 self.handle_input(input);
                 self.carry_out();
@@ -84,7 +90,7 @@ impl ProtocolLoop {
                 self.node.handle_timeout(now);
                 self.carry_out();
             }
-            self.operator.answer_questions(&mut self.node, &self.radios, self.clock.now());
+            self.operator.answer_questions(&mut self.node, &self.radios, &self.sharers, self.clock.now());
         }
         self.bookmark.into_iter().for_each(|keeper| keeper.finish(&self.node));
         self.tracks.finish();
@@ -95,6 +101,7 @@ impl ProtocolLoop {
         let (now, node) = (self.clock.now(), &mut self.node);
         match input {
             Input::Backhaul(input) => node.handle_backhaul(now, input),
+            Input::Counters(radio, counters) => node.handle_counters(now, radio, counters),
             Input::Done(done) => node.handle_done(now, done),
             Input::Detector(exit) => {
                 let is_excused = self.upgrader.note_exit(now, node, &exit);

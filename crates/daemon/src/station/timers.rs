@@ -106,3 +106,8 @@ pub const TRIAL_TIMEOUT: Duration = Duration::from_secs(90);
 pub const TRIAL_DELAY: Duration = Duration::from_secs(20);
 /// A look back has time to compare records with the neighbours, and to ask shore three times.
 pub const LOOK_BACK_TIMEOUT: Duration = Duration::from_secs(120);
+
+// Sharing the channel.
+
+/// How often the counts of other traffic are read.
+pub const COUNTERS_INTERVAL: Duration = Duration::from_secs(1);

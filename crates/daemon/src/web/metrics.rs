@@ -8,6 +8,7 @@ use driftnet_control::{
         Boat, Overview, StationStatus, by_version, diagnosis,
         news::{self, News},
         radios::{self, Fitted},
+        sharing::{GateState, Sharing},
     },
 };
 use driftnet_node::{RadioStatus, ReleaseStatus, Status, Stop};
@@ -21,7 +22,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 /// Takes each track's status, the default one's first.
 pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
     let mut metrics = Metrics::default();
-    for (StationStatus { status, traffic, traffic_by_radio, fleet, .. }, overview) in tracks {
+    for (StationStatus { status, traffic, traffic_by_radio, sharing, fleet, .. }, overview) in tracks {
         let out = metrics.on_track(status.track);
         detector(out, status);
         releases(out, &status.releases);
@@ -29,6 +30,7 @@ pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
             station(out, status);
             radio(out, traffic);
             each_radio(out, &status.radios, traffic_by_radio);
+            sharing.iter().for_each(|sharing| other_traffic(out, sharing));
             fleet.iter().for_each(|fleet| shores(out, fleet));
             fleet.iter().for_each(|fleet| fleets_radios(out, fleet));
         }
@@ -147,6 +149,21 @@ fn fleets_radios(out: &mut Metrics, fleet: &FleetView) {
         "radio",
         each(|it| it.alone.len()),
     );
+}
+
+fn other_traffic(out: &mut Metrics, Sharing { radio, yielding, gate, .. }: &Sharing) {
+    let mut gauge = |name, help, value: f64| out.gauges(name, help, "radio", [(radio, value)]);
+    gauge("other_traffic_ratio", "The share of the air that other traffic takes in range", yielding.own_load);
+    gauge("yields_to_ratio", "The load of other traffic that this station leaves room for", yielding.load);
+    gauge("air_left_ratio", "The share of the air that yielding leaves for deliveries", yielding.share);
+    gauge("long_spells", "1 if spells are long, since the gates nearby work", yielding.long_spells.into());
+    if *gate != GateState::Absent {
+        gauge(
+            "gate_works",
+            "1 if the gate works; absent if there is none",
+            (*gate == GateState::Works).into(),
+        );
+    }
 }
 
 /// Every reason is always there, so that an alerting rule can be tried before it is needed.

@@ -7,7 +7,7 @@ use anyhow::{Context, Error, Result, ensure};
 use clap::{ArgGroup, Args};
 use driftnet_control::{Client, bundle::BundleWriter, operations::proof::caught_up};
 use driftnet_host::{identity, keys::OutsideSigner, warn};
-use driftnet_node::{Ledger, Radio, ReleaseStatus, Unconfirmed, transfer::USUAL_HOPS};
+use driftnet_node::{Ledger, Radio, RadioNumber, ReleaseStatus, Unconfirmed, transfer::USUAL_HOPS};
 use driftnet_release::{
     Cut, Delta, Description, Manifest, Record, Release, TrackName, Verified, Version, join,
 };
@@ -75,6 +75,8 @@ struct Past {
     station: Client,
     ledger: Ledger,
     radio: Radio,
+    /// The share of the first radio that other traffic leaves, as far as is known.
+    air_left: f64,
     /// These two are known only if shore is there to ask.
     fleet: Option<FleetView>,
     releases: Vec<ReleaseStatus>,
@@ -116,12 +118,13 @@ impl Publish {
             let ledgers =
                 carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
             let (ledger, radio) = (ledgers.into_ledger(station.track())?, self.station.radio()?);
-            return Ok(Past { station, ledger, radio, fleet: None, releases: Vec::new() });
+            return Ok(Past { station, ledger, radio, air_left: 1.0, fleet: None, releases: Vec::new() });
         }
         let shore = caught_up(&station)?;
         ensure!(shore.fleet.is_some(), "only shore can publish; name its config with --config");
         let (ledger, radio) = (station.outline()?, self.station.radio()?);
-        Ok(Past { station, ledger, radio, fleet: shore.fleet, releases: shore.status.releases })
+        let air_left = shore.yielding(RadioNumber::FIRST).map_or(1.0, |it| it.share);
+        Ok(Past { station, ledger, radio, air_left, fleet: shore.fleet, releases: shore.status.releases })
     }
 
     /// The release that an earlier run of the same command made: one with this model and this number, or the newest number.
@@ -302,7 +305,7 @@ impl Past {
     fn forecast(&self, version: Version, base: Option<&Release>, delta: &Delta) -> Forecast {
         let deliveries = self.fleet.as_ref().map_or(&[][..], |fleet| &fleet.history.deliveries);
         let radio = self.fleet.as_ref().and_then(|fleet| fleet.radios_as_one).unwrap_or(self.radio);
-        Forecast::new(version, base.map(|it| it.version), delta, radio, deliveries)
+        Forecast::new(version, base.map(|it| it.version), delta, radio, self.air_left, deliveries)
     }
 }
 

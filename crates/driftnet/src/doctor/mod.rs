@@ -6,6 +6,7 @@ mod hooks;
 mod interface;
 mod radio;
 mod second;
+mod sharing;
 mod speed;
 mod survey;
 mod timers;
@@ -115,6 +116,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
             findings.check("api", driftnet_control::certificate::check(&config, api));
         }
     }
+    sharing::examine(&config, &mut findings);
     if with_radio {
         examine_radios(&config, plate.number, &mut findings);
     }

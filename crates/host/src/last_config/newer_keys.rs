@@ -6,7 +6,7 @@
 use toml::{Table, Value};
 
 /// The keys that have come since version 0.3.0. One within a table is written as `table.key`.
-const NEWER_KEYS: &[&str] = &["radios"];
+const NEWER_KEYS: &[&str] = &["radios", "radio.other_traffic", "radio.counters", "radio.gate"];
 /// Begins each line of the whole text.
 const MARK: &str = "#whole: ";
 

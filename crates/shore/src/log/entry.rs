@@ -177,7 +177,7 @@ pub enum AuditAction {
     Delivered {
         delta_bytes: u64,
         timing: Timing,
-        /// What shore's config then said of the radio. Version 0.2.0 did not note it.
+        /// The radio, with the share that its cap and other traffic then left. Version 0.2.0 did not note it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         radio: Option<driftnet_node::Radio>,
     },

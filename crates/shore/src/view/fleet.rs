@@ -38,7 +38,8 @@ pub struct FleetView {
     pub trial: Option<TrialView>,
     /// The delivery of the newest live release, unless that is the factory's.
     pub delivery: Option<Delivery>,
-    /// If shore has several radios: one that is as quick as all those that span the fleet. Forecasts go by it.
+    /// If shore has several radios, or yields to other traffic: one radio that is as quick as what is left of all those
+    /// that span the fleet. Forecasts go by it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub radios_as_one: Option<Radio>,
     /// Every boat that runs the track, or has lost its label and may still run a rolled-back version of it.

@@ -19,20 +19,26 @@ use driftnet_host::{
     radio_socket::{bind, group, join},
 };
 use driftnet_node::{RadioKind, RadioNumber};
+use nix::net::if_::{if_indextoname, if_nametoindex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 
 use self::everyone::Everyone;
 pub use self::routes::Routes;
-use super::timers;
+use super::{sharing::Amount, timers};
 
 /// Fewer datagrams than this are sent between two readings of the socket.
 const MAX_ECHOES: usize = 256;
 /// The DSCP class CS1, which Wi-Fi sends as background, and Linux's socket priority for bulk traffic.
 const BACKGROUND: (u32, u32) = (0x20, 2);
+/// Linux gives loopback this index in every network namespace.
+const LOOPBACK: u32 = 1;
 
 pub struct Udp {
     pub traffic: Traffic,
+    /// The datagrams that the interface has counted too, which leaves out echoes and failures.
+    pub put_on_air: Amount,
+    pub taken_from_air: Amount,
     number: RadioNumber,
     /// `None` until the radio could first be opened.
     socket: Option<UdpSocket>,
@@ -52,6 +58,8 @@ impl Udp {
     pub fn new(number: RadioNumber, radio: &config::Radio) -> Self {
         Self {
             traffic: Traffic::default(),
+            put_on_air: Amount::default(),
+            taken_from_air: Amount::default(),
             number,
             socket: None,
             radio: radio.clone(),
@@ -76,6 +84,22 @@ impl Udp {
         self.everyone.count()
     }
 
+    pub fn port(&self) -> Option<u16> {
+        Some(self.socket.as_ref()?.local_addr().ok()?.port())
+    }
+
+    /// The interface that broadcasts leave by, unless that is loopback or cannot be told.
+    pub fn interface(&mut self) -> Option<String> {
+        let index = match &self.radio.interface {
+            Some(name) => if_nametoindex(name.as_str()).ok()?,
+            None => self
+                .routes
+                .interface_to(*self.radio.broadcast().filter(|to| !to.ip().is_loopback())?.ip())
+                .ok()?,
+        };
+        if_indextoname(index).ok().filter(|_| index != LOOPBACK)?.into_string().ok()
+    }
+
     pub fn socket(&self) -> Option<BorrowedFd<'_>> {
         self.socket.as_ref().map(AsFd::as_fd)
     }
@@ -88,6 +112,7 @@ impl Udp {
                 self.everyone.heard(self.quiet_since, from);
                 self.traffic.received += 1;
                 self.traffic.received_bytes += len as u64;
+                self.taken_from_air.add_frame(len);
                 return Some((&buffer[..len], from));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -99,7 +124,8 @@ impl Udp {
     /// The kernel hands a broadcast back to its sender, once. Any other frame in our name has been on the air.
     pub fn is_echo(&mut self, datagram: &[u8]) -> bool {
         let place = self.sent.iter().position(|end| datagram.ends_with(end));
-        place.and_then(|at| self.sent.remove(at)).is_some()
+        let echo = place.and_then(|at| self.sent.remove(at));
+        echo.inspect(|_| self.taken_from_air.take_back(datagram.len())).is_some()
     }
 
     /// Call before each frame. On links a symbol is background, so that a radio which heeds marks sends all else first. Talk is
@@ -134,7 +160,10 @@ impl Udp {
         }
         let mut failure = None;
         let mut send = |address| {
-            failure = self.routes.send(socket, datagram, address).err().or(failure.take());
+            match self.routes.send(socket, datagram, address) {
+                Ok(()) => self.put_on_air.add_frame(datagram.len()),
+                Err(error) => failure = Some(error),
+            }
             self.traffic.sent += 1;
             self.traffic.sent_bytes += datagram.len() as u64;
         };
@@ -155,7 +184,8 @@ impl Udp {
         self.mark(false);
         if let (Some(socket), SocketAddr::V4(to)) = (&self.socket, to) {
             // The doctor asks again.
-            let _ = self.routes.send(socket, datagram, to);
+            let _ =
+                self.routes.send(socket, datagram, to).map(|()| self.put_on_air.add_frame(datagram.len()));
         }
     }
 

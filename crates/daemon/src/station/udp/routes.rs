@@ -90,7 +90,7 @@ impl Routes {
         Ok(())
     }
 
-    fn interface_to(&mut self, to: Ipv4Addr) -> io::Result<u32> {
+    pub fn interface_to(&mut self, to: Ipv4Addr) -> io::Result<u32> {
         if self.read_at.is_none_or(|at| at.elapsed() >= timers::ROUTES_LIFETIME) {
             self.narrow.replace(narrow_routes()?);
             self.read_at = Some(Instant::now());
