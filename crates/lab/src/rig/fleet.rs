@@ -20,6 +20,8 @@ use super::{
     operator::{BundleFile, Operator},
     orders::Orders,
     radio::Antennas,
+    sharing,
+    threads::StopOnDrop,
     timers::{DAEMON_START_TIMEOUT, ETCD_RETRY_INTERVAL, PROCESS_POLL_INTERVAL, RECOVERY_TIMEOUT},
     usage::RigFigures,
 };
@@ -44,6 +46,7 @@ pub struct Processes<'a> {
     antennas: Arc<Antennas>,
     operator: Operator<'a>,
     air: Air,
+    _sharing: Option<StopOnDrop>,
     backhaul: Backhaul,
     orders: Orders,
     disks: Disks,
@@ -70,6 +73,12 @@ impl<'a> Processes<'a> {
         let orders = Orders::new(scenario.chart.has_several_shores());
         let tap = crew.inspector.wiretap(operator.frame_key()?);
         let (clock, air) = Air::start(scenario, port, antennas.clone(), tap)?;
+        let _sharing = match &air {
+            Air::OneMachine(radio) => {
+                Some(sharing::start(scenario, &operator.root, radio.shared_model(), clock)?)
+            }
+            Air::Hosts(_) => None,
+        };
         let trust = operator.trust()?;
         Ok(Self {
             scenario,
@@ -79,6 +88,7 @@ impl<'a> Processes<'a> {
             antennas,
             operator,
             air,
+            _sharing,
             backhaul,
             orders,
             disks,

@@ -162,9 +162,11 @@ impl<'a> Operator<'a> {
                 [notify]
                 required = false
             };
-            let mut tables = radios[station]
-                .iter()
-                .map(|&(number, radio)| (number.to_string(), radio_table(antennas, station, number, radio)));
+            let mut tables = radios[station].iter().map(|&(number, radio)| {
+                let mut table = radio_table(antennas, station, number, radio);
+                table.extend(super::sharing::keys(scenario, &self.root, number, station));
+                (number.to_string(), toml::Value::from(table))
+            });
             config.insert("radio".into(), tables.next().expect("every station has the first radio").1);
             if tables.len() > 0 {
                 config.insert("radios".into(), toml::Table::from_iter(tables).into());
@@ -362,7 +364,7 @@ impl<'a> Operator<'a> {
     }
 }
 
-fn radio_table(antennas: &Antennas, station: Station, number: RadioNumber, radio: Radio) -> toml::Value {
+fn radio_table(antennas: &Antennas, station: Station, number: RadioNumber, radio: Radio) -> toml::Table {
     let kind = match radio.kind {
         RadioKind::Channel => "channel",
         RadioKind::Links => "links",
@@ -370,13 +372,13 @@ fn radio_table(antennas: &Antennas, station: Station, number: RadioNumber, radio
     let (rate, share) = (BitRate(radio.bits_per_second).to_string(), radio.share);
     let bind = antennas.daemon_address(number, station).to_string();
     let broadcast = antennas.broadcast_address(number, station).to_string();
-    toml::Value::Table(toml::toml! {
+    toml::toml! {
         kind = kind
         rate = rate
         share = share
         bind = bind
         broadcast = broadcast
-    })
+    }
 }
 
 /// The default track needs no option.

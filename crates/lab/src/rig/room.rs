@@ -78,8 +78,11 @@ pub fn volume_size(scenario: &Scenario) -> u64 {
 }
 
 pub fn raise_file_limit(scenario: &Scenario) -> Result<()> {
-    let needed =
-        (STATION_FILES + scenario.radios.len() as u64) * scenario.chart.stations().len() as u64 + SPARE_FILES;
+    // A radio with other traffic has a file of counters and a gate's socket.
+    let for_sharing = 2 * scenario.all_radios().filter(|radio| radio.other_traffic.is_on()).count();
+    let needed = (STATION_FILES + (scenario.radios.len() + for_sharing) as u64)
+        * scenario.chart.stations().len() as u64
+        + SPARE_FILES;
     let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     ensure!(needed <= hard, "this fleet needs {needed} open files and `ulimit -Hn` is {hard}; raise it");
     Ok(setrlimit(Resource::RLIMIT_NOFILE, soft.max(needed), hard)?)

@@ -98,6 +98,10 @@ impl LiveRadio {
         lock(&self.model)
     }
 
+    pub fn shared_model(&self) -> Arc<Mutex<Models<Bytes>>> {
+        self.model.clone()
+    }
+
     /// Whether one of its threads has failed. [`stop`](Self::stop) then says why.
     pub fn is_broken(&self) -> bool {
         self.replay.is_finished() || self.listeners.iter().any(JoinHandle::is_finished)
