@@ -34,7 +34,6 @@ fn mistakes_are_named_with_their_place() {
         ("[radio.other_traffic]\nsize = '2kB'", "size must be from 1B to 1472B"),
         ("[radio.other_traffic]\ntries = 0", "tries must be 1 or more"),
         ("[radio.other_traffic]\ngate = 'some-hops'", "every-hop"),
-        ("[radio.other_traffic]\ngate = 'source'", "stations do not yet say when they rest"),
         ("[[event]]\nat = '0s'\ndo = 'radio-off'\nboats = 'all'\nradio = 2", "has no radio 2"),
         ("[[event]]\nat = '0s'\ndo = 'cut'\nboats = 'all'\nradio = 0", "there is no radio 0"),
         ("[radios.1]", "there is no [radios.1]"),

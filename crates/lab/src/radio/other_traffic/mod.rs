@@ -25,7 +25,7 @@ pub use self::{alone::Record, figures::OtherTrafficFigures};
 use self::{gates::Gates, routes::Routes, tally::Tally};
 use super::{HEADERS, Medium, medium::Change};
 use crate::{
-    scenario::{OtherTrafficSettings, Scenario, Station},
+    scenario::{Gate, OtherTrafficSettings, Scenario, Station},
     seed::{Dice, dice, shifted_dice},
     units::{Micros, SECOND},
 };
@@ -167,11 +167,16 @@ impl OtherTraffic {
     }
 
     pub fn begin_try(&mut self, now: Micros, from: Station, hop: &mut Hop) {
-        if hop.tries == 0 {
+        if hop.tries == 0 && self.meets_the_host(hop.waits_since == hop.message.born) {
             self.counters[from].frames_sent += 1;
             self.counters[from].bytes_sent += self.settings.size.0 + HEADERS as u64;
         }
         (hop.tries, hop.tried_at) = (hop.tries + 1, now);
+    }
+
+    /// A host does not see what its radio forwards by itself.
+    fn meets_the_host(&self, is_an_end_of_its_way: bool) -> bool {
+        is_an_end_of_its_way || self.settings.gate != Gate::Source
     }
 
     /// A try or an acknowledgement holds the air from now on.
@@ -184,11 +189,14 @@ impl OtherTraffic {
         if std::mem::replace(&mut hop.has_arrived, true) {
             return;
         }
-        self.counters[hop.to].frames_received += 1;
-        self.counters[hop.to].bytes_received += self.settings.size.0 + HEADERS as u64;
+        let ends_here = self.routes.ends_at(hop.to, &hop.message);
+        if self.meets_the_host(ends_here) {
+            self.counters[hop.to].frames_received += 1;
+            self.counters[hop.to].bytes_received += self.settings.size.0 + HEADERS as u64;
+        }
         self.note_wait(medium, hop);
         let at = medium.now + medium.settings.delay(&mut self.jitter_dice);
-        if !self.routes.ends_at(hop.to, &hop.message) {
+        if !ends_here {
             self.hand_over(at, hop.to, hop.message);
         } else if !medium.is_left_out(hop.message.boat) {
             self.tally.end(&hop.message, Some(at));
