@@ -51,4 +51,7 @@ frozen gate's last answer lapses by itself.
 `verify/gate` runs real daemons and MAVLink heartbeats. In one run, 2,638 heartbeats passed while the gate and the daemon were each
 frozen and killed with a heartbeat in the queue. All came once and in order, and the slowest took 193 ms of a period of 200.
 
+A later run found heartbeats out of order. A gate that was told to stop removed its rules while the queues still held packets, so
+it now waits for them to drain. A firewall that flushes the rules has the same effect, once, and nothing can prevent that.
+
 It has not been tried on a real Wi-Fi driver or with batman-adv, whose frames it should hold like any others.

@@ -105,10 +105,10 @@ class Station(Host):
         return json.loads(self.run("status --json").stdout)
 
     def yielding(self) -> Any:
-        return self.status()["sharing"]["yielding"]
+        return self.status()["sharing"][0]["yielding"]
 
     def gate(self) -> str:
-        return str(self.status()["sharing"]["gate"])
+        return str(self.status()["sharing"][0]["gate"])
 
     def packets_by_lane(self) -> dict[str, int]:
         """How many packets each of the gate's lanes has handed back to the radio."""

@@ -143,16 +143,23 @@ class Trial:
         wait_until("the gate gives up", lambda: self.auk.processes["gate"].poll() == 1)
         wait_until("the daemon knows", lambda: self.auk.gate() == "broken")
         check("PROBLEM  gate" in self.auk.run("doctor --no-radio").stdout, "doctor says so")
-        self.auk.start("gate")
         print("ok: a gate whose rules were flushed gives up, and doctor says so")
 
     def a_stopped_gate_leaves_nothing(self) -> None:
         self.await_holding()
+        wait_until("a heartbeat is in the gate", self.streams[0].has_one_in_the_gate, every_s=0.001)
         self.auk.processes["gate"].terminate()
         wait_until("the gate ends", lambda: self.auk.processes["gate"].poll() == 0)
         check(not self.auk.packets_by_lane() and not self.auk.shell("nft list ruleset"), "nothing is left")
         wait_until("the daemon knows", lambda: self.auk.gate() == "absent")
+        self.auk.start("gate")
         print("ok: a gate that is stopped leaves nothing behind")
+
+    def heartbeats_came_in_order(self) -> None:
+        for stream in self.streams:
+            numbers = [number for number, _ in stream.arrivals]
+            check(numbers == sorted(numbers), f"the heartbeats came in order: {numbers}")
+        print("ok: no heartbeat has overtaken another")
 
     def every_heartbeat_came(self, limit_s: float) -> None:
         for stream in self.streams:
@@ -160,9 +167,9 @@ class Trial:
         wait_until("all have come", lambda: all(len(it.arrivals) >= len(it.sent) for it in self.streams))
         for stream in self.streams:
             numbers, longest = [number for number, _ in stream.arrivals], max(stream.delays())
-            check(numbers == list(range(len(stream.sent))), "each came once, and in order")
+            check(sorted(numbers) == list(range(len(stream.sent))), "each came once")
             check(longest <= limit_s, f"a heartbeat took {longest:.3f} s")
-            print(f"ok: all {len(numbers)} heartbeats came once and in order, within {1000 * longest:.0f} ms")
+            print(f"ok: all {len(numbers)} heartbeats came once, within {1000 * longest:.0f} ms")
 
 
 def play(program: Path, limit_s: float) -> None:
@@ -174,8 +181,10 @@ def play(program: Path, limit_s: float) -> None:
     for part in ["gate", "daemon"]:
         for fault in [signal.SIGSTOP, signal.SIGKILL]:
             check(any(trial.fails_open(part, fault) for _ in range(5)), "a fault meets a held heartbeat")
-    trial.a_gate_without_its_rules_says_so()
     trial.a_stopped_gate_leaves_nothing()
+    trial.heartbeats_came_in_order()
+    # With the rules gone, a new heartbeat can overtake those that are still held.
+    trial.a_gate_without_its_rules_says_so()
     trial.every_heartbeat_came(limit_s)
 
 

@@ -109,14 +109,15 @@ impl Plumbing {
         nft(&format!("add element {} ports {{ {port} }}", self.table()))
     }
 
-    /// Also removes what a gate that was killed has left. It lets the queues drain first, so no packet is lost.
+    /// Also removes what a gate that was killed has left. The lease ends and the queues drain first, so that no packet
+    /// is lost or overtaken.
     pub fn remove(&self) -> Result<()> {
-        nft(&format!("add table {0}; delete table {0}", self.table()))?;
         let mut devices = Lane::ALL.map(|lane| self.device(lane)).to_vec();
         devices.retain(|device| if_nametoindex(device.as_str()).is_ok());
         if !devices.is_empty() {
-            thread::sleep(2 * DEPTH);
+            thread::sleep(LEASE + DEPTH);
         }
+        nft(&format!("add table {0}; delete table {0}", self.table()))?;
         devices.iter().try_for_each(|device| run(&format!("ip link delete {device}")))
     }
 }
