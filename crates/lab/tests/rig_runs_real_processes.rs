@@ -231,6 +231,19 @@ fn other_traffic_shares_the_daemons_radio() {
     assert!(figures.messages > 0 && figures.delay_s > 0.012, "{figures:#?}");
 }
 
+/// A gate holds nothing unless its daemon has read the counters, yielded, and published its rests.
+#[test]
+fn daemons_find_other_traffic_in_their_counters_and_their_gates_hold_it() {
+    let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '500kB' }]";
+    let traffic =
+        "radio={ kind = 'channel', other_traffic = { share = 0.03, pattern = 'even', gate = 'every-hop' } }";
+    let report =
+        Rig::start_with("channel", "1MB", events, &["--set", traffic, "--set", "warm_up='40s'"]).report();
+    assert!(only_lag(&report) && report.release(2).unwrap().delivered == 3, "{report:#?}");
+    let figures = report.other_traffic.unwrap();
+    assert!(figures.delay_s > 0.15, "{figures:#?}");
+}
+
 #[test]
 fn nothing_is_left_running_however_the_rig_is_ended() {
     let events = "event = [{ at = '0s', do = 'pause', boats = 'far' }, { at = '7m', do = 'heal' }]";

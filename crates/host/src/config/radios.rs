@@ -138,6 +138,21 @@ mod tests {
     }
 
     #[test]
+    fn other_traffic_is_a_share_under_one_and_none_of_it_is_a_statement_too() {
+        use driftnet_node::OtherTraffic::{Absent, Load, Sensed};
+        let stated =
+            |key: &str| Config::parse(&format!("{FIRST}{key}")).ok().map(|it| it.radio.other_traffic.0);
+        assert_eq!(
+            ["", "other_traffic = 0", "other_traffic = 0.1"].map(stated),
+            [Sensed, Absent, Load(0.1)].map(Some)
+        );
+        assert_eq!(
+            ["1", "-0.1", "nan", "'10%'"].map(|it| stated(&format!("other_traffic = {it}"))),
+            [None; 4]
+        );
+    }
+
+    #[test]
     fn two_radios_need_two_interfaces_or_two_ports() {
         for keys in [
             "interface = 'wlan0'",

@@ -83,3 +83,11 @@ fn a_boat_that_claims_heavy_traffic_slows_the_fleet_no_further_than_the_floor() 
     let slowed = seconds(&deliver("", &[lie])) / silent;
     assert!((1.5..6.5).contains(&slowed), "{slowed}");
 }
+
+#[test]
+fn gates_make_a_delivery_quicker_and_hold_no_message_for_long() {
+    let [plain, gated] =
+        [EVEN.into(), EVEN.replace(" }", ", gate = 'every-hop' }")].map(|it| deliver(&it, &[]));
+    assert!(seconds(&gated) < 0.9 * seconds(&plain) && added_loss(&gated) < 2.0, "{plain:#?} {gated:#?}");
+    assert!((0.1..0.25).contains(&gated.other_traffic.unwrap().delay_s));
+}
