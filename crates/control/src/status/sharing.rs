@@ -20,6 +20,7 @@ pub struct Sharing {
 pub enum LoadSource {
     Interface(String),
     File(String),
+    UnreadFile(String),
     /// The config gives the least load, or says that there is none.
     Stated(f64),
     Absent,
@@ -97,6 +98,9 @@ impl LoadSource {
         match self {
             Self::Interface(name) => format!("other traffic is measured by the counters of {name}"),
             Self::File(path) => format!("other traffic is measured by the counts in {path}"),
+            Self::UnreadFile(path) => format!(
+                "{path} cannot be read, so this station sees no other traffic of its own; its log says why"
+            ),
             Self::Stated(load) => {
                 format!("the config says that other traffic takes at least {:.1}% of the air", load * 100.0)
             }

@@ -104,7 +104,7 @@ impl Operator {
                     let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
                     let traffic_by_radio = radios.traffic();
                     let traffic = traffic_by_radio.iter().map(|it| it.traffic).sum();
-                    let sharing = sharers.iter().map(|sharer| sharer.status(node)).collect();
+                    let sharing = sharers.iter().map(|sharer| sharer.status(now, node)).collect();
                     Reply::Status {
                         name: self.name.clone(),
                         status,

@@ -101,7 +101,11 @@ impl ProtocolLoop {
         let (now, node) = (self.clock.now(), &mut self.node);
         match input {
             Input::Backhaul(input) => node.handle_backhaul(now, input),
-            Input::Counters(radio, counters) => node.handle_counters(now, radio, counters),
+            Input::Counters(radio, counters) => self
+                .sharers
+                .iter_mut()
+                .filter(|it| it.radio == radio)
+                .for_each(|it| it.handle_file(now, node, counters)),
             Input::Done(done) => node.handle_done(now, done),
             Input::Detector(exit) => {
                 let is_excused = self.upgrader.note_exit(now, node, &exit);

@@ -111,3 +111,5 @@ pub const LOOK_BACK_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How often the counts of other traffic are read.
 pub const COUNTERS_INTERVAL: Duration = Duration::from_secs(1);
+/// A file of counts that has not been read for this long is reported.
+pub const COUNTERS_LIFETIME: Duration = Duration::from_secs(5);

@@ -17,13 +17,13 @@ pub fn examine(config: &Config, findings: &mut Findings) {
         let settings = config.radios().find(|&(number, _)| number == sharing.radio);
         let leaves_the_host =
             settings.is_some_and(|(_, it)| it.everyone().iter().any(|to| !to.ip().is_loopback()));
-        let is_blind = sharing.source == LoadSource::Neighbours && leaves_the_host;
+        let grade = match sharing.source {
+            LoadSource::UnreadFile(_) => Grade::Problem,
+            LoadSource::Neighbours if leaves_the_host => Grade::Warning,
+            _ => Grade::Ok,
+        };
         let yielding = sharing.yielding_words(&status).unwrap_or("It is not yielding.".into());
-        add(
-            "sharing",
-            if is_blind { Grade::Warning } else { Grade::Ok },
-            &format!("{}. {yielding}", sharing.source.words()),
-        );
+        add("sharing", grade, &format!("{}. {yielding}", sharing.source.words()));
         if let Some(words) = sharing.gate_words() {
             add("gate", if sharing.gate == GateState::Works { Grade::Ok } else { Grade::Problem }, words);
         }

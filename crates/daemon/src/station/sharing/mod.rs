@@ -27,6 +27,7 @@ pub struct Sharer {
     pub radio: RadioNumber,
     stated: OtherTraffic,
     counters_file: Option<String>,
+    file_read_at: Time,
     gate_socket: Option<PathBuf>,
     /// The interface whose counters were last read.
     interface: Option<String>,
@@ -63,6 +64,7 @@ impl Sharer {
             stated: settings.other_traffic.0,
             counters_file: file.map(|file| file.display().to_string()),
             gate_socket: settings.gate.as_ref().map(|socket| folder.join(socket)),
+            file_read_at: Time(0),
             interface: None,
             sent: Residue::default(),
             received: Residue::default(),
@@ -91,6 +93,11 @@ impl Sharer {
         }
     }
 
+    pub fn handle_file(&mut self, now: Time, node: &mut Node, counters: InterfaceCounters) {
+        self.file_read_at = now;
+        node.handle_counters(now, self.radio, counters);
+    }
+
     fn count(&mut self, udp: &mut Udp) -> Option<InterfaceCounters> {
         self.interface = udp.interface();
         let name = self.interface.as_ref().filter(|_| self.counters_file.is_none())?;
@@ -111,10 +118,13 @@ impl Sharer {
         })
     }
 
-    pub fn status(&self, node: &Node) -> Sharing {
+    pub fn status(&self, now: Time, node: &Node) -> Sharing {
         let source = match (self.stated, &self.counters_file, &self.interface) {
             (OtherTraffic::Absent, ..) => LoadSource::Absent,
             (OtherTraffic::Load(load), ..) => LoadSource::Stated(load),
+            (_, Some(file), _) if now - self.file_read_at > timers::COUNTERS_LIFETIME => {
+                LoadSource::UnreadFile(file.clone())
+            }
             (_, Some(file), _) => LoadSource::File(file.clone()),
             (_, _, Some(name)) => LoadSource::Interface(name.clone()),
             (_, None, None) => LoadSource::Neighbours,
