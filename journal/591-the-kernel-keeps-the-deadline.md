@@ -54,4 +54,8 @@ frozen and killed with a heartbeat in the queue. All came once and in order, and
 A later run found heartbeats out of order. A gate that was told to stop removed its rules while the queues still held packets, so
 it now waits for them to drain. A firewall that flushes the rules has the same effect, once, and nothing can prevent that.
 
+One run in the next ten was out of order again: one heartbeat overtook three. The gate renewed the lease after sending the ballast,
+so if it was struck between the two, the old lease ended in mid-closure. That fits the three, though we did not catch it in the act.
+The lease now comes first.
+
 It has not been tried on a real Wi-Fi driver or with batman-adv, whose frames it should hold like any others.

@@ -22,7 +22,7 @@ use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use crate::{
     now,
-    plumbing::{BURST, DEPTH, ETHERTYPE, LEASE_TAG, Plumbing, RATE, TEST_TAG, bytes_in},
+    plumbing::{BURST, DEPTH, ETHERTYPE, LEASE_TAG, MARKER_TAG, Plumbing, RATE, bytes_in},
 };
 
 /// With the kernel's bookkeeping, a piece of ballast fits in four pages.
@@ -66,25 +66,33 @@ impl Lanes {
 
     /// Holds other traffic until these times.
     pub fn shut(&mut self, until: Openings) -> Result<()> {
-        self.fill(until, LEASE_TAG)
+        // The lease comes first. If the gate died between the two, the last one would end in mid-closure, and packets
+        // would overtake those that are held.
+        self.signal(LEASE_TAG, &[]);
+        self.fill(until)
     }
 
     /// Shuts the lanes without leading any traffic into them.
     pub fn test(&mut self, until: Time) -> Result<()> {
-        self.fill([until; _], TEST_TAG)
+        self.fill([until; _])
     }
 
-    fn fill(&mut self, until: Openings, tag: u32) -> Result<()> {
-        let mut marker = frame(HEADER);
-        marker.extend(tag.to_be_bytes());
+    fn fill(&mut self, until: Openings) -> Result<()> {
         for (queue, until) in self.queues.iter_mut().zip(until) {
             queue.fill(until, &self.ballast).context("a lane's device is gone or down")?;
-            marker.extend(queue.drained_at.0.to_be_bytes());
         }
-        marker.resize(MARKER, 0);
-        // The kernel reports the rules' drop as an error. Whether all went well shows when the marker leaves the lanes.
-        let _ = self.radio.send(&marker);
+        self.signal(
+            MARKER_TAG,
+            self.queues.each_ref().map(|queue| queue.drained_at.0.to_be_bytes()).as_flattened(),
+        );
         Ok(())
+    }
+
+    /// The kernel reports the rules' drop as an error. Whether all went well shows when a marker leaves the lanes.
+    fn signal(&self, tag: u32, body: &[u8]) {
+        let mut frame = [&frame(HEADER), &tag.to_be_bytes()[..], body].concat();
+        frame.resize(MARKER, 0);
+        let _ = self.radio.send(&frame);
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {

@@ -27,8 +27,8 @@ const LEASE: Duration = millis(300);
 
 /// The EtherType that IEEE 802 sets aside for local experiments. Ballast and markers have it, and never reach the air.
 pub const ETHERTYPE: u16 = 0x88b5;
-/// What follows it in a marker that only tests the lanes, and in one that also renews the lease.
-pub const TEST_TAG: u32 = u32::from_be_bytes(*b"dng0");
+/// What follows it in a marker, and in a frame that renews the lease.
+pub const MARKER_TAG: u32 = u32::from_be_bytes(*b"dng0");
 pub const LEASE_TAG: u32 = u32::from_be_bytes(*b"dng1");
 
 pub struct Plumbing {
@@ -85,8 +85,8 @@ impl Plumbing {
                 set ports {{ type inet_service; }}
                 chain egress {{
                     type filter hook egress device "{radio}" priority 1000000
-                    {marker} {LEASE_TAG:#x} update @lease {{ meta oif timeout {lease_ms}ms }}
-                    {marker} {{ {TEST_TAG:#x}, {LEASE_TAG:#x} }} dup to "{own}" dup to "{relayed}" drop
+                    {marker} {LEASE_TAG:#x} update @lease {{ meta oif timeout {lease_ms}ms }} drop
+                    {marker} {MARKER_TAG:#x} dup to "{own}" dup to "{relayed}" drop
                     meta oif != @lease accept
                     udp sport @ports accept
                     udp dport @ports accept
