@@ -15,14 +15,20 @@ the shares that were kept. Those marked * had that share fixed by hand, on the c
 | Traffic | Share | Seed | Seconds | Loss | Worst boat | Wait for a hop, ms | Busiest link | Target: seconds, loss |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | `even`, 5% | 0.6 | 1 | 1,667 | 2.6 | 9.2 | 47 | 1.70 | 1,600, 3 |
+| | 0.6 | 8801 | 1,640 | 2.8 | 9.0 | 50 | 1.67 | |
 | `even`, 10% | 0.55 | 2 | 2,547 | 3.9 | 13.0 | 83 | 2.02 | 2,400, 5 |
+| | 0.5* | 8801 | 2,723 | 2.9 | **12.2** | 66 | 1.99 | |
 | `relayed`, 10% | 0.45 | 1 | 2,016 | 17.2 | | 56 | 1.50 | 2,000, 5 |
 | | 0.35 | 2 | 2,641 | 6.8 | 12.4 | 38 | 1.57 | |
+| | 0.3* | 8801 | 3,144 | 3.8 | 8.5 | 31 | 1.57 | |
 | Gates, `even`, 5% | About 0.75 | 2 | 1,095 | 1.6 | 7.9 | 206 | 1.39 | 1,100, 2 |
 | Gates, `even`, 10% | About 0.55 | 8801 | 1,509 | 2.1 | 11.3 | 190 | 1.46 | 1,400, 2 |
+| | 0.5* | 8802 | 1,681 | 1.1 | 6.0 | 173 | 1.39 | |
 | Gates, `relayed`, 10% | About 0.5 | 8801 | 1,624 | 3.4 | | 150 | 1.38 | 1,200, 3 |
+| | 0.47* | 8802 | 1,738 | 2.7 | | 142 | 1.38 | |
 
-Where the two targets conflict, we kept control's loss and gave up the seconds. The roofline, which is the silent time over the free
+Where the two targets conflict, we kept control's loss and gave up the seconds. One limit on loss is still missed: at `even` 10%,
+the worst boat loses over ten points. The roofline, which is the silent time over the free
 share, is 860 s at 5% and 910 s at 10%. Nothing here comes near it, because a rest must be long enough for retries, and not only for
 the traffic. On the strip, a silent run's history is the same byte for byte as before, and a rollback in mid-delivery reached the last
 boat in under half a second at 10%, with and without gates.
