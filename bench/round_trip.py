@@ -43,7 +43,7 @@ def main() -> None:
     }
     order = list(heats) * args.runs
     with ThreadPoolExecutor(args.jobs) as pool:
-        results = list(zip(order, pool.map(lambda entry: heats[entry].run(), order)))
+        results = list(zip(order, pool.map(lambda entry: heats[entry].run(), order), strict=True))
     rows = [
         [
             *entry,

@@ -3,6 +3,7 @@
 //! A request comes in by the control socket, which only the station's own user can reach, or at shore by the
 //! [API](crate::api). Either way the same server answers it, and verifies all that it is handed.
 
+mod sharing;
 mod traffic;
 mod who;
 pub mod wire;
@@ -18,6 +19,7 @@ use driftnet_shore::{BoatLog, FleetView, Order, Patience, Role, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    sharing::{GateState, LoadSource, Sharing},
     traffic::{RadioTraffic, Traffic},
     who::Who,
 };
@@ -159,7 +161,7 @@ pub enum Reply {
         #[serde(default)]
         traffic_by_radio: Vec<RadioTraffic>,
         #[serde(default)]
-        sharing: Vec<crate::status::sharing::Sharing>,
+        sharing: Vec<Sharing>,
         fleet: Option<FleetView>,
     },
     Records {
