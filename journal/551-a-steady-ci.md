@@ -33,7 +33,7 @@ With those crates optimised, as they are in CI, a sample of 56 tests took 0.66 o
 | The two old releases build side by side, and nothing is built with debugging information. | The upgrade at sea takes nine minutes, and could not begin until 494 s. |
 | The lints, the quick tests and the known bugs each get a quarter of the other cores. | Each had assumed the whole machine. |
 | A run ends with the first panics of each step that failed. A failed test also prints the logs of its daemons' earlier runs. | Often only the end of the output is kept, and it listed slow tests. |
-| A wait that ends with under 20 s to spare gets a remark in the summary. | That shows the next unsteady test before it fails. It found one, below. |
+| A wait that ends with under 20 s to spare gets a remark in the summary. | That shows the next unsteady test before it fails. It found two, below. |
 
 Only the pauses were measured by themselves. [The targets](targets.md) have the time of a whole run.
 
@@ -45,6 +45,7 @@ Only the pauses were measured by themselves. [The targets](targets.md) have the 
 | `no_one_file_breaks_a_promise` | Each of the four harms is a test. | Yes. The cases are drawn by the same code, and must still be over 150 in all. Each part must have some. |
 | Twelve tests of known bugs, in ten files | `known_bug` takes the place of `should_panic`, with the same text. | Any other panic still fails. A bug that does not show now gets a remark where it failed the test, which was the aim. So a fix no longer forces anyone to unwrap its test. |
 | `a_boat_that_never_ran_a_track_is_cleared_of_its_rollback` | It gives up after 230 s, where it had 120. | **Its limit is longer.** The boat speaks in its turn after shore's next list, and that list alone can take two minutes. It needed 111 s. The assertion is the same, and the limit is that of the next row's test, which waits for the same thing. |
+| `from_kept_programs_that_no_longer_start_…` | It waits for the boat's next two trials before it waits for shore's word. | **It has longer in all.** One wait covered every trial and the report, and took 90 to 102 s of its 120. Every assertion stays, and the two trials are now required too. |
 | `a_new_shore_lists_a_boat_that_lost_its_label_…` | One wait of 230 s takes the place of 110 s and then 120 s. | Yes, the limit is the same. |
 | `a_sisters_data_folder_does_not_bring_her_track` | Its watch of 100 s is named as a timer, so that it brings no remark. | Yes. It watches for as long, and the file that it reads only grows. |
 | Five tests that assert while they wait, such as `nor_do_they_make_its_provider_break_the_cap` | They call `watch_until`. | Yes. That keeps the old pace of 25 ms, so they look as often. |

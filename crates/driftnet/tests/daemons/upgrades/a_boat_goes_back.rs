@@ -267,6 +267,8 @@ fn from_kept_programs_that_no_longer_start_and_comes_forward_again_on_retry() {
     fs::remove_file(harbour.path("auk/starts")).unwrap();
     harbour.start_with("auk", launcher());
     assert_eq!(harbour.read("auk/starts"), "3\n3\n3\n2\n2\n2\n");
+    // The boat gives up only after more trials, which together take over a minute.
+    harbour.wait_until("it has had two of them", || harbour.read("auk/starts").lines().count() >= 8);
     harbour.wait_for_shore_to_say(PROGRAM, "auk", "could not load 3");
 
     fs::remove_file(harbour.path("auk/broken")).unwrap();
