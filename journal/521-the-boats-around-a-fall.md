@@ -44,3 +44,20 @@ neither of two runs recalled the release.
 
 **Three boats** need a person so often because a late fall takes two steady controls. Accepting one before the last stage cut those from 194 to 162 in 1,342 releases, and raised the false recalls from 26 to 37. A wrong
 answer costs more than a question, so the rule stays.
+
+## A fresh seed, and the aims
+
+`--past --seed 52777`, with 60 stories of each size, played once after the last change. That is about 265 releases, which is too few to show a small gain.
+
+| Boats | 12 | 30 | 100 | 900 |
+|---|--:|--:|--:|--:|
+| Before | 1, 22, 3 | 1, 8, 2 | 2, 8, 3 | Only the three wrong ones were replayed, and all were wrong |
+| After | 1, 22, 1 | 1, 8, 2 | 1, 8, 3 | 1, 2, 7 |
+
+**The aims are still missed.** Among 900 boats, those three are about 22 wrong verdicts in 2,000 releases, for an aim of 5, and the seven are about 50 that need a person, for 20. Of the 15 wrong verdicts of seed 52001, the
+changes mend 6, and of the 7 of seed 44101 they mend 4. We replayed only the flawed stories of those two after the last change.
+
+Most of what is left is a sickness of one island, or a slight one of a few boats, against a long storm over one region. Two dozen held-back boats cannot tell those apart. It would take an experiment, in which shore sends some
+of the fallen boats back by lot, and sees whether that helps.
+
+The two scenarios of a squall after a revert and of a late sickness passed on ten fresh seeds each with 140 boats, and on one with 900.
