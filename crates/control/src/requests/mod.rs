@@ -3,6 +3,7 @@
 //! A request comes in by the control socket, which only the station's own user can reach, or at shore by the
 //! [API](crate::api). Either way the same server answers it, and verifies all that it is handed.
 
+pub mod sharing;
 mod traffic;
 mod who;
 pub mod wire;
@@ -159,7 +160,7 @@ pub enum Reply {
         #[serde(default)]
         traffic_by_radio: Vec<RadioTraffic>,
         #[serde(default)]
-        sharing: Vec<crate::status::sharing::Sharing>,
+        sharing: Vec<sharing::Sharing>,
         fleet: Option<FleetView>,
     },
     Records {

@@ -2,40 +2,9 @@
 
 use driftnet_node::{RadioNumber, YieldStatus};
 use driftnet_release::BoatId;
-use serde::{Deserialize, Serialize};
 
 use super::StationStatus;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sharing {
-    pub radio: RadioNumber,
-    pub yielding: YieldStatus,
-    pub source: LoadSource,
-    pub gate: GateState,
-}
-
-/// How a station learns of its own host's other traffic.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LoadSource {
-    Interface(String),
-    File(String),
-    UnreadFile(String),
-    /// The config gives the least load, or says that there is none.
-    Stated(f64),
-    Absent,
-    /// It has no counters, as on loopback, and only its neighbours can tell it.
-    Neighbours,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum GateState {
-    Absent,
-    /// One is installed, and has not lately proved that it holds packets.
-    Broken,
-    Works,
-}
+pub use crate::requests::sharing::{GateState, LoadSource, Sharing};
 
 /// A station on a silent channel with no gate has nothing to say.
 pub(super) fn lines(station: &StationStatus) -> impl Iterator<Item = String> {
