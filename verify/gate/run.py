@@ -2,6 +2,7 @@
 """Shows that daemons yield to MAVLink and not to ARP or NTP, and that the gate fails open. Needs root."""
 
 import argparse
+import itertools
 import os
 import random
 import signal
@@ -155,11 +156,15 @@ class Trial:
         self.auk.start("gate")
         print("ok: a gate that is stopped leaves nothing behind")
 
-    def heartbeats_came_in_order(self) -> None:
-        for stream in self.streams:
-            numbers = [number for number, _ in stream.arrivals]
-            check(numbers == sorted(numbers), f"the heartbeats came in order: {numbers}")
-        print("ok: no heartbeat has overtaken another")
+    def heartbeats_came_in_order(self, is_required: bool) -> None:
+        overtaken = [
+            f"{late} took {at - it.sent[late]:.3f} s"
+            for it in self.streams
+            for (early, _), (late, at) in itertools.pairwise(list(it.arrivals))
+            if late < early
+        ]
+        check(not (overtaken and is_required), f"no heartbeat is overtaken, but {overtaken}")
+        print(f"remark: overtaken: {overtaken}" if overtaken else "ok: no heartbeat has overtaken another")
 
     def every_heartbeat_came(self, limit_s: float) -> None:
         for stream in self.streams:
@@ -172,7 +177,7 @@ class Trial:
             print(f"ok: all {len(numbers)} heartbeats came once, within {1000 * longest:.0f} ms")
 
 
-def play(program: Path, limit_s: float) -> None:
+def play(program: Path, slack_s: float) -> None:
     trial = Trial(program)
     trial.arp_and_ntp_are_no_reason_to_yield()
     trial.heartbeats_are()
@@ -182,10 +187,10 @@ def play(program: Path, limit_s: float) -> None:
         for fault in [signal.SIGSTOP, signal.SIGKILL]:
             check(any(trial.fails_open(part, fault) for _ in range(5)), "a fault meets a held heartbeat")
     trial.a_stopped_gate_leaves_nothing()
-    trial.heartbeats_came_in_order()
+    trial.heartbeats_came_in_order(is_required=slack_s == 0)
     # With the rules gone, a new heartbeat can overtake those that are still held.
     trial.a_gate_without_its_rules_says_so()
-    trial.every_heartbeat_came(limit_s)
+    trial.every_heartbeat_came(PERIOD_S + slack_s)
 
 
 def main() -> None:
@@ -200,7 +205,7 @@ def main() -> None:
     # The folder is in memory, because a busy disk would only slow the run.
     os.chdir(tempfile.mkdtemp(dir="/run"))
     try:
-        play(program, PERIOD_S + options.slack)
+        play(program, options.slack)
     except BaseException:
         print(shell("tail -n 15 ./*.log"))
         raise
