@@ -59,7 +59,8 @@ so if it was struck between the two, the old lease ended in mid-closure.
 The lease now comes first. With 55 freezes aimed at that moment, overtakings fell from 6 to 0.
 
 **That was not the only cause.** On a heavily overloaded machine, one more run had two overtakings, at about the times when a lease ended. Our
-guess, which is unproven, is that the kernel left a packet in the lane for 100 ms while the next went round it. So CI reports
+guess, which is unproven, is that the kernel left a packet in the lane for 100 ms while the next went round it, although four runs beside
+it showed no such stall. So CI reports
 overtakings and does not fail on them. Without `--slack` the check is strict.
 
 It has not been tried on a real Wi-Fi driver or with batman-adv, whose frames it should hold like any others.

@@ -33,6 +33,10 @@ impl GateLink {
         let told = to.map_or(Err(ErrorKind::NotFound.into()), |(path, port)| {
             self.exchange(&path, Notice::new(port, rests))
         });
+        if told.is_err() {
+            // The gate that comes next has proved nothing yet.
+            self.works_until = Time(0);
+        }
         let state = match told.map_err(|error| error.kind()) {
             Err(ErrorKind::NotFound) => GateState::Absent,
             Ok(()) if host_now < self.works_until => GateState::Works,
@@ -87,6 +91,9 @@ mod tests {
             assert_eq!(tell(), state);
         }
         drop(gate);
+        assert_eq!(tell(), GateState::Broken);
+        std::fs::remove_file(&path).unwrap();
+        let _restarted = UnixDatagram::bind(&path).unwrap();
         assert_eq!(tell(), GateState::Broken);
     }
 }
