@@ -1,4 +1,4 @@
-//! What a station says of the other traffic on a channel.
+//! What a station says of the other traffic on one of its channels.
 
 use driftnet_node::{RadioNumber, YieldStatus};
 use serde::{Deserialize, Serialize};

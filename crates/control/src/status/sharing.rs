@@ -4,7 +4,7 @@ use driftnet_node::{RadioNumber, YieldStatus};
 use driftnet_release::BoatId;
 
 use super::StationStatus;
-pub use crate::requests::{GateState, LoadSource, Sharing};
+pub use crate::requests::sharing::{GateState, LoadSource, Sharing};
 
 /// A station on a silent channel with no gate has nothing to say.
 pub(super) fn lines(station: &StationStatus) -> impl Iterator<Item = String> {
