@@ -171,9 +171,6 @@ pub trait Air {
     /// other traffic, and any operator's order.
     fn limit(&self) -> f64;
 
-    /// Lowers the limit to this share, for the sake of other traffic, until the next call. A share of 1 leaves no room.
-    fn leave_room(&mut self, share: f64);
-
     /// A moment in the next control slot that is open to all, or now if there is none.
     fn next_slot(&mut self) -> Time;
 

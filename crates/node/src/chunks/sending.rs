@@ -196,10 +196,6 @@ impl Air for Sender<'_> {
         self.egress.limit()
     }
 
-    fn leave_room(&mut self, share: f64) {
-        self.egress.leave_room(share);
-    }
-
     fn clear_at(&self) -> Time {
         self.egress.clear_at(self.cx.now)
     }

@@ -70,10 +70,6 @@ impl Air for Sparing<'_> {
         self.air.limit()
     }
 
-    fn leave_room(&mut self, share: f64) {
-        self.air.leave_room(share);
-    }
-
     fn clear_at(&self) -> Time {
         self.air.clear_at()
     }

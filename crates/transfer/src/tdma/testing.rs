@@ -205,10 +205,6 @@ impl Air for Sent {
         self.1.limit.unwrap_or(1.0)
     }
 
-    fn leave_room(&mut self, share: f64) {
-        self.1.limit = Some(share);
-    }
-
     fn clear_at(&self) -> Time {
         self.1.clear_at
     }

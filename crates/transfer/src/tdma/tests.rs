@@ -340,6 +340,24 @@ fn a_probe_slows_down_while_the_account_has_no_room_but_still_ends() {
 }
 
 #[test]
+fn a_pull_keeps_to_a_limit_as_it_would_to_that_cap() {
+    let symbols_in_a_second = |share, limit| {
+        let mut boat = Boat::holder(Radio { share, ..RADIO });
+        boat.tdma = pull::new(&crate::Config::default());
+        boat.world.air.1.limit = limit;
+        boat.hear_ask(SCHEDULE.stream);
+        for _ in 0..1000 {
+            boat.world.now += millis(1);
+            boat.tdma.poll(&mut boat.world.cx());
+        }
+        boat.world.air.1.sent
+    };
+    let limited = symbols_in_a_second(1.0, Some(0.5));
+    assert_eq!(limited, symbols_in_a_second(0.5, None));
+    assert!((1..symbols_in_a_second(1.0, None) / 4).contains(&limited), "{limited}");
+}
+
+#[test]
 fn on_a_slow_radio_no_pull_is_answered_between_two_batches_of_a_neighbours_probe() {
     let is_refused_after = |span| {
         let mut boat = Boat::holder(Radio { bits_per_second: 500_000, share: 0.2, ..RADIO });
