@@ -20,8 +20,10 @@ use crate::Context;
 const TRIPS_AVERAGED: u32 = 4;
 /// Paced symbols go in bursts of at most this many.
 const BURST_SYMBOLS: u32 = 16;
-/// So many symbols of each feed may always wait in the radio's queue. With fewer, it often has none for a receiver that is free.
-const QUEUED_PER_FEED: f64 = 6.0;
+/// So many symbols of a lone feed may always wait in the radio's queue, which covers a lost receipt.
+const QUEUED_FOR_ONE_FEED: f64 = 6.0;
+/// So many more may wait for each further feed, since their receivers are then busy with other providers too.
+const QUEUED_PER_FURTHER_FEED: f64 = 12.0;
 /// A long trip may be no queue of this station's making: the link is a distant one, or others fill it. So the queue is never
 /// shortened at the cost of sending at under this share of the configured rate.
 const LEAST_OF_THE_RATE: f64 = 0.75;
@@ -88,7 +90,8 @@ impl Pipe {
 
     /// How many symbols so many `feeds` may have in flight together. At `most` so many of them wait in the radio's queue.
     pub fn budget(&mut self, cx: &Context, feeds: usize, most: f64) -> f64 {
-        let least = QUEUED_PER_FEED * feeds as f64 + self.rate.within(JITTER);
+        let further = QUEUED_PER_FURTHER_FEED * feeds.saturating_sub(1) as f64;
+        let least = QUEUED_FOR_ONE_FEED + further + self.rate.within(JITTER);
         let queued = self.queue.allowance(cx.now, least..=most, self.idle_trip, self.rate.per_second());
         let at_the_rate = self.queue.reviewed_trip.div_duration_f64(cx.radio.airtime(MAX_DATAGRAM));
         (self.holds() + queued).max(at_the_rate * LEAST_OF_THE_RATE).min(self.holds() + most)
