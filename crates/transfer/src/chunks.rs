@@ -40,6 +40,11 @@ pub trait Chunks {
         None
     }
 
+    /// Whether the station has a far quicker radio that works.
+    fn is_outpaced(&self) -> bool {
+        false
+    }
+
     /// The chunks of a stream that may be advertised and sent.
     fn offered(&self, id: StreamId) -> Option<&BitSet> {
         self.stream(id).filter(|_| self.is_serving()).map(|stream| &stream.have)

@@ -137,6 +137,10 @@ impl transfer::Chunks for TableView<'_> {
         self.stripes.first
     }
 
+    fn is_outpaced(&self) -> bool {
+        self.stripes.is_outpaced()
+    }
+
     fn is_banned(&self, boat: BoatId) -> bool {
         self.table.verifying.bans(self.now, boat)
     }

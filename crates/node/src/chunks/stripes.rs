@@ -49,6 +49,10 @@ impl Stripes {
         }
     }
 
+    pub(super) fn is_outpaced(&self) -> bool {
+        self.beside[self.working].share() == 0.0
+    }
+
     /// A boat of a crowd may be heard in the election before its hello is. It is taken to be fitted as this one is.
     pub(super) fn with(&self, boat: BoatId) -> Stripe {
         self.beside[self.hearing.get(boat).copied().unwrap_or(self.working)]

@@ -156,8 +156,13 @@ fn best_chunk(demands: &[Demand], part: Option<Part>, utility: &Utility) -> Opti
         let mut lacked = own.iter().filter(|demand| part.is_some_and(|part| part.has(demand.chunk)));
         let (served, None) = (lacked.next(), lacked.next()) else { continue };
         let spoilt = served.map(|served| -utility.config.xor_gain * served.worth(utility));
+        let mut place_in_line = 1.0;
         for demand in own {
-            worth[usize::from(demand.chunk)] += spoilt.unwrap_or_else(|| demand.worth(utility));
+            let factor = if demand.is_own { place_in_line } else { 1.0 };
+            worth[usize::from(demand.chunk)] += spoilt.unwrap_or_else(|| demand.worth(utility) * factor);
+            if demand.is_own && utility.is_outpaced {
+                place_in_line *= utility.config.in_order;
+            }
         }
     }
     let fits = |chunk: u16| {
@@ -223,6 +228,21 @@ mod tests {
         (peers[0].needs.partial, peers[1].needs.partial) = (vec![(0, 80), (2, 80)], vec![(1, 80), (2, 80)]);
         let parts = plan(&peers, &[0, 1, 2]).parts;
         assert_eq!(Vec::from_iter(parts.into_iter().map(chunks)), [BitSet::from_iter([2]), BitSet::full(2)]);
+    }
+
+    #[test]
+    fn a_sender_that_a_quicker_radio_feeds_fills_a_hole_before_it_begins_a_fresh_chunk() {
+        let peers = [
+            peer(1, &[], &[0, 1]),
+            peer(2, &[], &[0, 1]),
+            peer(3, &[], &[0, 1]),
+            peer(5, &[], &[0, 1]),
+            peer(4, &[], &[1, 2]),
+        ];
+        let first = |is_outpaced| {
+            Plan::new(&peers, &BitSet::full(2), SLOTS, &Utility { is_outpaced, ..utility() }).main().chunk
+        };
+        assert_eq!([false, true].map(first), [1, 0]);
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub(super) struct Utility {
     pub first_lack: f64,
     /// For a guest: the chunks that this boat lacks of other deltas.
     pub own_queued: u16,
+    /// Whether a far quicker radio feeds this boat, which then holds many more chunks than its listeners.
+    pub is_outpaced: bool,
 }
 
 impl Utility {
@@ -46,6 +48,7 @@ impl Utility {
             own_lack: lack,
             first_lack: lack,
             own_queued: 0,
+            is_outpaced: false,
         }
     }
 

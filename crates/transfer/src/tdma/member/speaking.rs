@@ -51,6 +51,7 @@ impl Member {
     pub(super) fn open_election(&mut self, cx: &mut Context) {
         self.election = Election::new(cx.id, cx.position);
         self.rumours = Rumours::default();
+        self.utility.is_outpaced = cx.chunks.is_outpaced();
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
