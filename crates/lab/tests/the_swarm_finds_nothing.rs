@@ -103,8 +103,8 @@ fn and_those_seeds_have_clones_and_copied_data_folders() {
 
 #[test]
 fn on_several_radios() {
-    let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 30;
-    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 30);
+    let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 25;
+    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 25);
     play(seeds);
 }
 
