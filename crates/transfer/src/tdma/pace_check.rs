@@ -57,10 +57,13 @@ impl PaceCheck {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::{BoatId, seconds};
+    use driftnet_base::{BoatId, ChunkId, seconds};
 
     use super::*;
-    use crate::tdma::testing::{SCHEDULE, World};
+    use crate::{
+        Chunks, Stream,
+        tdma::testing::{RADIO, SCHEDULE, World},
+    };
 
     /// The second at which a boat beside shore suspects a liar, if a chunk of one second's airtime comes so often.
     fn suspects_at(chunk_every: u64, is_in_schedule: impl Fn(u64) -> bool) -> Option<u64> {
@@ -77,6 +80,54 @@ mod tests {
     #[test]
     fn a_stall_and_a_slow_pace_are_suspect_and_the_usual_pace_is_not() {
         assert_eq!([100, 10, 5].map(|every| suspects_at(every, |_| true)), [Some(19), Some(38), None]);
+    }
+
+    /// The delta of a station whose first radio is the usual one.
+    struct BesideTheFirst(Stream);
+
+    impl Chunks for BesideTheFirst {
+        fn stream(&self, id: StreamId) -> Option<&Stream> {
+            self.0.stream(id)
+        }
+
+        fn wanted(&self) -> &[StreamId] {
+            self.0.wanted()
+        }
+
+        fn is_serving(&self) -> bool {
+            true
+        }
+
+        fn received(&self, _: ChunkId) -> u16 {
+            0
+        }
+
+        fn is_banned(&self, _: BoatId) -> bool {
+            false
+        }
+
+        fn first_radio(&self) -> Option<Radio> {
+            Some(RADIO)
+        }
+    }
+
+    #[test]
+    fn a_quick_radio_waits_as_long_as_the_first_would() {
+        let suspects_at = |bits_per_second| {
+            let (mut world, mut check) = (World::new(BoatId::SHORE.0), PaceCheck::default());
+            let chunks = BesideTheFirst(world.delta.clone());
+            world.radio.bits_per_second = bits_per_second;
+            let airtime = world.radio.airtime(MAX_DATAGRAM) * 500;
+            (0..100).find(|&second| {
+                world.now = Time(0) + seconds(second);
+                check.review(&Context { chunks: &chunks, ..world.cx() }, Some((SCHEDULE.stream, airtime)))
+            })
+        };
+        assert!(
+            suspects_at(11_000_000)
+                .zip(suspects_at(RADIO.bits_per_second))
+                .is_some_and(|(a, b)| a.abs_diff(b) <= 1)
+        );
     }
 
     #[test]
