@@ -14,9 +14,12 @@ const ONE_IN: u32 = 4;
 pub fn add(scenario: &str, mut dice: Dice) -> String {
     let further: &[u8] = pick(&mut dice, &[&[2], &[2], &[2], &[3], &[2, 3], &[2, 3, 4]]);
     let tables: String = further.iter().map(|&number| table(number, &mut dice)).collect();
+    // A story that waits for boats to get somewhere could wait for ever with their first radio off.
+    let waits = scenario.contains("{ when =") || scenario.contains("{ ended =");
     let switch = || {
         dice.random_ratio(1, ONE_IN).then(|| {
             let radio = if dice.random_ratio(1, 3) { 1 } else { pick(&mut dice, further) };
+            let radio = if waits && radio == 1 { further[0] } else { radio };
             let action = pick(&mut dice, &["radio-off", "radio-off", "radio-on"]);
             let boats = pick(&mut dice, &["all", "shore", "boat1", "group:far", "random:50%"]);
             event(&format!("'{action}', radio = {radio}, boats = '{boats}'"))
