@@ -30,6 +30,10 @@ So a boat says of each radio whether it has as short a way to shore as any other
 alone connects the fleet, and no deeper than before. The forecast counts a radio at nine boats in ten. The share is a
 guess. In early trials, fleets with a fifth of their boats unfitted kept from a quarter to two thirds of the gain.
 
+An independent check broke that twice. A long radio of 50 kbps gave every boat a shorter way than the first radio's 2 Mbps, so only
+it counted, and 36 s were foretold as over half an hour. The first radio now counts wherever it hears anyone. And a radio that was dead at
+shore counted, because ten boats behind one relay had it. A radio on which shore hears nobody no longer does.
+
 The radios that count are turned into one radio of the same speed, and the log notes that one with each delivery. So the
 history of a fleet on one radio does not foretell its deliveries on two. A single strait that only one radio crosses
 escapes the count, and the first forecast is then too early. Later ones go by what the deliveries took.

@@ -128,9 +128,13 @@ impl Track {
     /// `None` if shore has only one radio, and yields none of it.
     pub fn radios_as_one(&self, cx: &Context) -> Option<Radio> {
         let left = |(number, radio)| (number, cx.node.yielding(number).leaves(radio));
-        let own = Vec::from_iter(cx.node.radios().map(left));
+        let mut own = Vec::from_iter(cx.node.radios().map(left));
         if let [(_, only)] = own[..] {
             return Some(only).filter(|&only| only != cx.node.radio());
+        }
+        // A shore that hears nobody at all reaches the fleet by its gateways.
+        if own.iter().any(|&(number, _)| cx.node.has_neighbours_on(number)) {
+            own.retain(|&(number, _)| cx.node.has_neighbours_on(number));
         }
         let boats = self.facts(cx).roster().boats;
         let reported = boats.iter().filter_map(|boat| Some(&self.reports.report(boat.id)?.radios[..]));

@@ -76,6 +76,10 @@ impl Node {
         self.interfaces.iter_mut().for_each(|interface| interface.egress.obey(share));
     }
 
+    pub fn has_neighbours_on(&self, radio: RadioNumber) -> bool {
+        self.interfaces[self.place_of(radio)].neighbours.count() > 0
+    }
+
     pub(super) fn place_of(&self, radio: RadioNumber) -> usize {
         self.interfaces.place_of(radio).expect("a driver names only the radios in the node's settings")
     }

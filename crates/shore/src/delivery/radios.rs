@@ -13,15 +13,16 @@ const USUAL_DELTA: u64 = 45_000_000;
 
 /// One radio that is as quick as all those that span the fleet. That is the first radio until reports show more.
 ///
-/// `radios` are shore's own, and `reported` has each boat's.
+/// `radios` are those of shore's own that work, and `reported` has each boat's.
 pub(crate) fn as_one<'a>(
     radios: &[(RadioNumber, Radio)],
     reported: impl Iterator<Item = &'a [RadioReach]> + Clone,
 ) -> Radio {
     let spans_the_fleet = |&&(radio, _): &&(RadioNumber, Radio)| {
-        let has_it = |its: &&[RadioReach]| {
-            its.contains(&RadioReach { radio, reach: Earshot::Shoreward })
-                || its.is_empty() && radio == RadioNumber::FIRST
+        let has_it = |its: &&[RadioReach]| match radio {
+            // Every station has it, and it carries no less where a longer radio leads to shore in fewer hops.
+            RadioNumber::FIRST => !its.contains(&RadioReach { radio, reach: Earshot::Nobody }),
+            _ => its.contains(&RadioReach { radio, reach: Earshot::Shoreward }),
         };
         let with_it = reported.clone().filter(has_it).count();
         with_it > 0 && with_it as f64 >= NEARLY_ALL * reported.clone().count() as f64
@@ -61,6 +62,8 @@ mod tests {
         let fast = Radio { bits_per_second: 20_000_000, ..RADIO };
         assert_eq!(rate(fast, &[(10, both), (10, &[Shoreward, Neighbours])]), 2.0, "it is too short");
         assert_eq!(rate(fast, &[(20, &[Nobody, Shoreward])]), 20.0, "the first has died");
+        let slow = Radio { bits_per_second: 50_000, ..RADIO };
+        assert!(rate(slow, &[(20, &[Neighbours, Shoreward])]) >= 2.0, "it is long and slow");
         assert!((2.5..3.0).contains(&rate(Radio { share: 0.5, ..RADIO }, &[(20, both)])), "it has a cap");
     }
 }
