@@ -58,9 +58,9 @@ One run in the next ten was out of order again: one heartbeat overtook three. Th
 so if it was struck between the two, the old lease ended in mid-closure.
 The lease now comes first. With 55 freezes aimed at that moment, overtakings fell from 6 to 0.
 
-**That was not the only cause.** On a heavily overloaded machine, one more run had two overtakings, at about the times when a lease ended. Our
-guess, which is unproven, is that the kernel left a packet in the lane for 100 ms while the next went round it, although four runs beside
-it showed no such stall. So CI reports
-overtakings and does not fail on them. Without `--slack` the check is strict.
+**That was not the only cause, and the other is not found.** In two of the next ten runs, on an overloaded machine, one heartbeat overtook two,
+three times in all. Each came within seconds of a fault. With no faults, 92,000 packets under the same load kept their order. Two is what a lease
+that ends 100 ms into a closure would give, so the next step is to trace the set as the gate resumes. Until then, CI reports overtakings and
+does not fail on them. Without `--slack` the check is strict.
 
 It has not been tried on a real Wi-Fi driver or with batman-adv, whose frames it should hold like any others.
