@@ -22,8 +22,9 @@ Lines that differ only in their numbers count as a log, in which the last readin
 test for a part ran for one ending only, and saw only whether the other score began its line. Each score now has a setting: the
 line that it is indented under, the words before it, and pairs such as `class=buoy`. A later score replaces an earlier one only
 if their settings agree apart from numbers, or it has none. A title that is not indented, such as `Buoys:` or `[buoys]`, is a setting too.
-A closing JSON object is refused if it has a word for a value, and an earlier line's object with another score had none.
-Two objects that both have words stay a log, since `"state": "cold"` and then `"state": "warm"` is a use that the manual allows.
+We first refused a closing JSON object if it had a word for a value and an earlier one had none. An independent check passed that with
+`"status": "ok"` in the first and with `"class": 3` in the second, and it refused honest logs. So an object, or a line of pairs, is now a part's if
+it has a name such as `class` or `camera`. Other objects stay a log, since `"state": "cold"` and then `"state": "warm"` is a use that the manual allows.
 For the same reason `front score=0.2` and then `rear score=0.97` gives 0.97: it has the form of `warm-up score=` and `final score=`.
 
 **Measurements of errors.** A field with `error` in its name put the score in doubt unless it was 0, so `error_rate: 0.07` cost a

@@ -1,38 +1,47 @@
 //! Output that ends in a JSON object.
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{collections::BTreeMap, iter, sync::LazyLock};
 
 use regex::{Captures, Regex};
 use serde_json::{Map, Value};
 
-use super::{SCORE, number};
+use super::{SCORE, names_a_part, number, trailing_words};
 use crate::supervisor::MOST_PRINTED;
+
+type Members = BTreeMap<String, String>;
 
 /// Python writes these words bare, though JSON has none of them.
 static NOT_FINITE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""(?:[^"\\\n]|\\.)*"|(NaN|-?Infinity)"#).expect("the pattern is valid"));
 
+/// So many of the last objects are compared, which bounds the work.
+const MOST_COMPARED: usize = 16;
+
 /// The members of the object that the text ends with, each as it was printed.
-pub fn members(text: &str) -> Option<BTreeMap<String, String>> {
-    let text = text.ends_with('}').then(|| with_words_quoted(text))?;
-    let mut starts = text.match_indices('{').map(|(at, _)| &text[at..]);
-    let object: Map<String, Value> = starts.find_map(|json| serde_json::from_str(json).ok())?;
-    let as_printed = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    Some(object.into_iter().map(|(name, value)| (name, as_printed(value))).collect())
+pub fn members(text: &str) -> Option<Members> {
+    last_object(&text.ends_with('}').then(|| with_words_quoted(text))?).map(|(_, members)| members)
 }
 
-/// The score of an earlier line's object, if that spoke of the whole model and the `last` names a part, as `"class": "buoy"` does.
-pub fn score_of_the_whole(text: &str, last: &BTreeMap<String, String>) -> Option<String> {
-    let is_a_name = |value: &String| {
-        value.chars().all(|it| it.is_alphabetic() || " _-".contains(it))
-            && serde_json::from_str::<Value>(value).is_err()
+/// The text before the object that it ends with, and that object's members.
+fn last_object(text: &str) -> Option<(&str, Members)> {
+    let mut starts = text.match_indices('{').map(|(at, _)| text.split_at(at));
+    let (before, object): (_, Map<String, Value>) =
+        starts.find_map(|(before, json)| Some((before, serde_json::from_str(json).ok()?)))?;
+    let as_printed = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    Some((before.trim_end(), object.into_iter().map(|(name, value)| (name, as_printed(value))).collect()))
+}
+
+/// An earlier score of something else, if the `last` object names a part of the model, as `"class": "buoy"` does.
+pub fn rival_score(text: &str, last: &Members) -> Option<String> {
+    let part = |it: &Members| Vec::from_iter(it.clone().into_iter().filter(|(name, _)| names_a_part(name)));
+    let (score, own) = (number(last.get(SCORE)?), Some(part(last)).filter(|it| !it.is_empty())?);
+    let text = with_words_quoted(text);
+    let earlier = |(before, _): &(_, Members)| match *before {
+        "" => None,
+        _ => last_object(before).or_else(|| Some(("", trailing_words(before).0.values))),
     };
-    let score = number(last.get(SCORE).filter(|_| last.values().any(is_a_name))?);
-    let earlier =
-        text.lines().rev().skip(1).filter_map(|line| members(line.starts_with('{').then_some(line)?));
-    (earlier.filter(|object| !object.values().any(is_a_name)))
-        .find_map(|mut object| object.remove(SCORE))
-        .filter(|other| number(other) != score)
+    let others = iter::successors(last_object(&text), earlier).take(MOST_COMPARED).map(|(_, it)| it);
+    others.filter(|it| part(it) != own).filter_map(|mut it| it.remove(SCORE)).find(|it| number(it) != score)
 }
 
 /// For output that has no [`members`]: what is wrong with it, if it looks like an object.

@@ -26,6 +26,8 @@ const SCORE: &str = Metric::SCORE;
 const QUOTED: usize = 32;
 /// A label with one of these in it is a message.
 const TROUBLE: [&str; 6] = ["error", "exception", "exit", "fail", "fatal", "warn"];
+/// A value with such a name says which part of the model, or of its input, a score is of.
+const PARTS: [&str; 5] = ["camera", "category", "class", "label", "sensor"];
 
 /// What sets a terminal's colour or moves its cursor.
 static ESCAPE: LazyLock<Regex> =
@@ -49,8 +51,8 @@ impl HealthOutput {
         let last_line = text.trim_start().rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
         if let Some(values) = json::members(text) {
             let mut output = Self { values, last_line, ..Self::default() };
-            if let Some(whole) = json::score_of_the_whole(text, &output.values) {
-                output.refuse(&Unclear(&whole, &output.values[SCORE].clone()));
+            if let Some(rival) = json::rival_score(text, &output.values) {
+                output.refuse(&Unclear(&rival, &output.values[SCORE].clone()));
             }
             return output;
         }
@@ -168,6 +170,11 @@ fn introduces_a_score(before: &[&str]) -> bool {
 fn is_trouble(text: &str) -> bool {
     let text = text.to_lowercase();
     TROUBLE.iter().any(|word| text.contains(word))
+}
+
+/// As `class` and `class_id` do.
+fn names_a_part(name: &str) -> bool {
+    name.split(['_', '-']).next().is_some_and(|word| PARTS.iter().any(|it| it.eq_ignore_ascii_case(word)))
 }
 
 fn is_fraction(number: &str) -> bool {

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use super::{SCORE, is_fraction, is_trouble, number};
+use super::{SCORE, is_fraction, is_trouble, names_a_part, number};
 
 /// These say nothing of what a value on their line is.
 const LOG_LEVELS: [&str; 3] = ["debug", "info", "notice"];
@@ -189,12 +189,13 @@ impl<'a> Value<'a> {
             .collect()
     }
 
-    /// The pairs on its line whose values are words, such as `class=buoy`.
+    /// The pairs on its line whose values are words, such as `mode=night`, or that name a part, such as `class=3`.
     fn tags(&self) -> impl Iterator<Item = &'a str> {
         let rest_of_line = self.after.split(['\n', '\r']).next().unwrap_or_default();
         let is_tag = |word: &&str| {
-            word.split_once('=')
-                .is_some_and(|(_, value)| value.contains(char::is_alphabetic) && !has_a_digit(value))
+            word.split_once('=').is_some_and(|(name, value)| {
+                names_a_part(name) || value.contains(char::is_alphabetic) && !has_a_digit(value)
+            })
         };
         self.before.split_whitespace().chain(rest_of_line.split_whitespace()).filter(is_tag)
     }
