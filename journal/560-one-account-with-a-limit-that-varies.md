@@ -48,6 +48,11 @@ fall, and only for a station that knows of no earlier schedule. A wrong clock gi
 The old test then passed even with no clock set, since shore began both schedules by its own. So a new one has both halves start again: it was over the cap on 5 seeds of 10 with no GNSS, and on none with it.
 The simulator gives a boat with GNSS the time to within 10 ms, which is a guess at a receiver with no pulse-per-second wire. We have not measured real clocks.
 
+## The swarm
+
+We played 180 fresh stories that draw a cap and have at most 60 stations, from seed 3956000000. None broke its cap, 175 passed, and three were stopped after 100 s on a busy machine.
+Two failed, as they do on the earlier program: no boat of 3956000425 ends on the last version, and 3956000564 settles after 2,781 s, for 2,944 before. The earlier program played only the stories that failed.
+
 ## What is left: a rollback's own copies
 
 On links at 100 kbps, one copy for each of 200 neighbours is 23.7% of ten seconds. We thought through three ways under 20%, and built none:

@@ -30,7 +30,22 @@ These are for 9 MB beside 2% of local traffic, on tuning seeds 1 and 2. Each cel
 | The same, and every station rests on the beat and paces at 1.12 airtimes | **83.4, 81.9 s**; 129, 146 ms | 73.7, 74.3 s; 238, 245 ms |
 | Drain what stands, down to 24 | 66.6, 65.9 s; 259, 301 ms | 68.6, 72.3 s; 463, 631 ms |
 
-We kept the last, as six for each feed. The allowance starts there: starting from the top left a 99th percentile of 254 ms on real daemons.
+We first kept the last, as six for each feed. The allowance starts there: starting from the top left a 99th percentile of 254 ms on real daemons.
+
+**That was too few.** The simulated archipelago then took 316 s on seed 9561, where other seeds had taken 307 to 309. So a lone feed keeps six, and each further feed twelve.
+The simulated cove now takes 65.2 and 66.3 s for 65.5 and 65.0, and the line 68.4 and 68.1 for 67.4 and 67.6. The archipelago was not played again, and its aim of 275 s was not
+attempted: [entry 203](203-where-the-time-goes-on-links.md) accounts for its seconds, and finds 281 even with perfect knowledge.
+
+Real daemons on the cove, behind plain queues and on a busy machine, gave figures that disagree:
+
+| Symbols kept | The old program's build | Old, s | New, s | Median round trip, ms |
+|---|---|---|---|---|
+| Six for each feed | Release | 63.8, 63.9 | 72.7, 74.4 | 274 to 107 |
+| Six, and twelve for each further | Release | 74.1, 73.5 | 93.6, 93.8 | 264 to 171 |
+| The same | Development, as the new one is in every row | 60.5 | 61.0 | 289 to 227 |
+
+Only the last row compares like with like, and it is one run. The others may show only that a development build suffers more from a lack of cores. **This needs measuring again on quiet cores.**
+In a fleet, it is the marks that spare other traffic.
 
 **The wrong guess** was that a queue which never empties is all waste. With several feeds it is how the radio finds a receiver that is free, and without it the cove took 40% longer.
 
