@@ -81,7 +81,7 @@ fn shore() -> Station {
 pub(crate) fn shore_status() -> Vec<u8> {
     let Station { node, now } = shore();
     let (name, status, fleet) = ("shore".into(), node.status(), node.fleet(now));
-    without_length(&Reply::Status { name, status, traffic: Default::default(), traffic_by_radio: Vec::new(), fleet })
+    without_length(&Reply::Status { name, status, traffic: Default::default(), traffic_by_radio: Vec::new(), sharing: Vec::new(), fleet })
 }
 
 fn without_length(reply: &Reply) -> Vec<u8> {

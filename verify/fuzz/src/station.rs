@@ -69,7 +69,7 @@ impl Station {
             countdowns: None,
             has_run: true,
             is_inherited: false,
-            has_only_duties: false,
+            only_relays: false,
             service: None,
             short_starts: 0,
             is_planned_start: false,

@@ -109,6 +109,12 @@ impl Clutter {
 }
 
 fn leads_into_clutter(folder: &Path, place: &Path) -> bool {
+    // This holds even if the model's own folder lies in the same cache.
+    let is_a_hubs_own =
+        place.iter().any(|name| name == CACHE) && IN_A_CACHE.iter().any(|it| place.ends_with(it));
+    if is_a_hubs_own && !place.starts_with(folder) {
+        return true;
+    }
     let shared = iter::zip(folder, place).take_while(|(one, other)| one == other).count();
     let names = Vec::from_iter(place.iter().skip(shared).map(|name| name.to_string_lossy()));
     names.iter().enumerate().any(|(at, name)| {
@@ -179,6 +185,7 @@ mod tests {
         symlink(home.join(".cache/huggingface"), &link).unwrap();
         assert!(Clutter::behind_link(&model, &link.join("token")).is_some());
         assert_eq!(Clutter::behind_link(&model, &link.join("hub/models--a--b/blobs/1f")), None);
+        assert!(Clutter::behind_link(&home.join(".cache/built"), &link.join("token")).is_some());
         assert_eq!(Clutter::behind_link(&home.join("vault"), &home.join("cloud/credentials")), None);
     }
 }

@@ -86,7 +86,11 @@ fn find_in_utf16(bytes: &[u8]) -> Option<&'static str> {
     let is_letter = |pair: &[u8; 2]| matches!(pair, [0, b'\t'..=b'~'] | [b'\t'..=b'~', 0]);
     // Any secret is long enough to fill one such piece.
     bytes.as_chunks::<32>().0.iter().find(|piece| piece.as_chunks().0.iter().all(is_letter))?;
-    find_in_text(&Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0)))
+    // A zero that only ends a string stays, or a program's strings would run together and look like a name and its value.
+    let is_between_letters = |at: usize| {
+        matches!(bytes[at..], [0, 1..=u8::MAX, 0, ..]) || matches!(bytes[..=at], [.., 0, 1..=u8::MAX, 0])
+    };
+    find_in_text(&Vec::from_iter((0..bytes.len()).filter(|&at| !is_between_letters(at)).map(|at| bytes[at])))
 }
 
 fn find_in_text(bytes: &[u8]) -> Option<&'static str> {
@@ -144,5 +148,14 @@ mod tests {
     fn this_program_holds_no_secret() {
         let program = std::fs::read(std::env::current_exe().unwrap()).unwrap();
         assert_eq!(program.chunks(super::BLOCK_SIZE).find_map(super::find_in), None);
+    }
+
+    #[test]
+    fn a_programs_strings_do_not_run_together_beside_wide_text() {
+        let wide = |text: &str| Vec::from_iter(text.bytes().flat_map(|byte| [byte, 0]));
+        let strings = ["key->priv_key == NULL", "salt", "rsa_keygen_bits", "X509", "GOST89MAC", ""];
+        let beside = wide("A sentence that is long enough to be taken for wide text.");
+        assert_eq!(super::find_in(&[strings.join("\0").as_bytes(), &beside].concat()), None);
+        assert!(super::find_in(&wide(&strings.concat())).is_some());
     }
 }
