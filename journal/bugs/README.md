@@ -640,4 +640,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | The forecast counts only a long, slow radio, or one that is dead at shore | fixed | [542](../542-what-shore-knows-of-radios.md) |
 | 26. Found since 0.3.0 | The commands of 0.3.0 cannot read the status of a shore that has raised the alert `split` (from reading) | open | [411](../411-shores-meet-only-the-last-release.md) |
 | 26. Found since 0.3.0 | `publish` runs a program's strings together, takes them for a key, and refuses Driftnet's own program | fixed |  |
+| 26. Found since 0.3.0 | A further radio can slow a delivery, by a tenth as a rule and once by two thirds, if it is short, lossy or on few boats. Pairs of boats then carry up to 2.6 copies | open | [601](../601-stripes.md) |
+| 26. Found since 0.3.0 | Reports take the radio with the fewest hops however slow it is, which delays a recall by a minute or two | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
+| 26. Found since 0.3.0 | A config release that breaks radio 1 passes its trial on radio 2, and cuts off a boat behind that has only radio 1 | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
+| 26. Found since 0.3.0 | A config release changes a further radio's kind. Left: a radio that only an earlier release added | partly fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
+| 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |
+| 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | open | [591](../591-the-kernel-keeps-the-deadline.md) |
+| 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | open | [570](../570-room-for-other-traffic.md) |
+| 26. Found since 0.3.0 | In swarm seed 3956000425, under a cap, no boat ends on the last version (not traced) | open |  |
+| 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |

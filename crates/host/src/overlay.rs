@@ -57,6 +57,12 @@ impl Overlay {
     /// the packaged program must be able to read it.
     pub fn apply(&self, own: Config) -> Result<Config> {
         let merged = self.on(&own.text)?.checked()?;
+        for (number, radio) in &own.radios {
+            ensure!(
+                merged.radios[number].kind == radio.kind,
+                "a release cannot change `radios.{number}.kind`; only the boat's own file can"
+            );
+        }
         let Config { folder, file, text, data, second, identity, .. } = own;
         Ok(Config { folder, file, text, data, second, identity, ..merged })
     }
@@ -106,6 +112,7 @@ mod tests {
         let own = Config::from_text(format!("{}\n{added}", TYPICAL[0]), Path::new("/driftnet.toml")).unwrap();
         let overlay = Overlay::parse("radios.2.share = 0.5").unwrap();
         assert!(overlay.doubt().is_some(), "a boat with one radio would refuse it");
+        assert!(Overlay::parse("radios.2.kind = 'links'").unwrap().apply(own.clone()).is_err());
         let config = overlay.apply(own).unwrap();
         assert_eq!(Vec::from_iter(config.radios().map(|(_, it)| it.nominal().share)), [1.0, 0.5]);
     }
