@@ -23,6 +23,25 @@ places stays listed until it gets the label or is revoked. A boat that was given
 
 **What is left.** Shore cannot list an heir that it has never heard. The hull's old name is listed then, even if it is revoked.
 
+## The heir of a clone
+
+**The problem.** We had relied on the old name staying listed. But a clone's twin keeps that name, and clears it after `resolve-clone`. Shore then gave the all-clear
+while the other hull ran the version out of range. The same held with the label, and on the default track, whenever the stages named the old boat and not the new.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Wait for every boat that was enrolled after the alert | It misses a hull that gets an identity which was enrolled earlier, such as the one that it should have had. It also never ends. |
+| Wait for every boat of the fleet | A relay speaks only after the rollback of a stage for all, so after a canary's no all-clear would ever come. |
+| **Wait for every boat that will speak, and for those enrolled while the alert stood** | Taken, only for versions that the cloned name could get and that existed at `resolve-clone`. |
+
+The state works this out from the entries that it already had, so the log has nothing new.
+
+**Cost.** Any absent boat holds up the all-clear of such a version. A boat that was enrolled during the alert without the label, and is no heir, has nothing to say
+after the rollback of a narrow stage. It stays listed until it gets the label or is revoked.
+
+**What is left.** After a narrow stage, shore still misses an unheard heir without the label whose enrolment it got before the alert or after `resolve-clone`. To close that,
+every relay would have to speak after every rollback, which those on 0.3.0 do not. And an unheard heir that has fallen back to 0.3.0 clears itself as a plain relay.
+
 ## An old copy moves a held boat
 
 A start loads the newest version that the boat's marks call loaded, and a hold bars only moves forward. An old `data/` brings marks from before the boat fell back, and so does an

@@ -117,6 +117,14 @@ impl Change {
         matches!(self, Self::Enrol { boats, .. } if boats.first().is_some_and(|it| it.id == BoatId::SHORE))
     }
 
+    /// The boats that this adds to the fleet.
+    pub fn recruits(&self) -> &[Member] {
+        match self {
+            Self::Enrol { boats, .. } if !self.is_roll_call() => boats,
+            _ => &[],
+        }
+    }
+
     /// Whether it says that this key is that station's.
     pub(crate) fn names(&self, station: BoatId, key: &Public<role::Boat>) -> bool {
         let is_it =

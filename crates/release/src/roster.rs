@@ -81,8 +81,5 @@ impl Roster {
 }
 
 fn recruits(trust: &Trust) -> impl Iterator<Item = &Member> {
-    trust.changes().flat_map(|change| match change {
-        Change::Enrol { boats, .. } if !change.is_roll_call() => &boats[..],
-        _ => &[],
-    })
+    trust.changes().flat_map(Change::recruits)
 }

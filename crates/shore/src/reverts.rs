@@ -3,6 +3,7 @@
 //! A boat that could have got such a version counts until its own signed report clears it. No wall clock takes part, and a
 //! restart of shore forgets only the good news. Once a rotation or a restore may have hidden a stage, every boat could have.
 //! So could a boat that says that its detector got a model under another name, until it names a model of its own.
+//! And if a cloned boat could have got it, so could any boat whose name one of the two hulls may have taken since.
 
 use std::{
     cmp::Ordering,
@@ -10,11 +11,11 @@ use std::{
 };
 
 use driftnet_node::Ledger;
-use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, State, TrackName, Version, Waiting};
+use driftnet_release::{BitSet, BoatId, Change, Content, Epoch, Stage, State, TrackName, Version, Waiting};
 
 use crate::{
     context::{Context, TrackFacts},
-    log::{Exposures, Runners},
+    log::{Exposures, Parting, Runners},
     reports::{Fate, LastRan, ReportTable},
     timers::REVERT_QUESTION_DELAY,
 };
@@ -35,6 +36,13 @@ struct Recalled<'a> {
     stages: Vec<&'a Stage>,
     /// Whether it can have had no other stages.
     are_all: bool,
+}
+
+impl Recalled<'_> {
+    fn could_reach(&self, boat: BoatId, ran_the_track: bool) -> bool {
+        let is_for_it = |it: &&Stage| it.includes(boat) && (ran_the_track || !it.is_for_all());
+        ran_the_track && !self.are_all || self.stages.iter().any(is_for_it)
+    }
 }
 
 /// Where one boat stands.
@@ -86,15 +94,36 @@ impl<'a> Forbidden<'a> {
         self.versions.get(version).is_some_and(|it| it.fate != Fate::Succeeded)
     }
 
+    fn ran_the_track(&self, boat: BoatId, version: Version) -> bool {
+        self.track.cx.trust().is_run_by(self.track.name, boat) || self.exposures.could_get(boat, version)
+    }
+
+    /// Whether this boat may be a hull that got the version as a clone.
+    ///
+    /// The hull may have taken any name. But a relay speaks only after the rollback of a stage for all, so after any other
+    /// shore waits only for the relays that were enrolled while the clone stood.
+    fn may_have_been_a_clone(&self, boat: BoatId, version: Version, recalled: &Recalled) -> bool {
+        let could_get = |it: &&Parting| {
+            version <= it.newest && recalled.could_reach(it.boat, self.ran_the_track(it.boat, version))
+        };
+        let enrols_it = |change: &Change| change.recruits().iter().any(|it| it.id == boat);
+        self.exposures.partings.iter().filter(could_get).any(|parting| {
+            let mut changes = (0..).zip(self.track.cx.trust().changes());
+            self.ran_the_track(boat, version)
+                || recalled.stages.iter().any(|it| it.is_for_all())
+                || changes.any(|(place, change)| parting.amendments.contains(&place) && enrols_it(change))
+        })
+    }
+
     pub fn reverts_of(&self, boat: BoatId) -> Reverts {
         let track = self.track;
         let (is_on_track, word) =
             (track.cx.trust().is_run_by(track.name, boat), track.reports.last_ran(boat));
         let is_heir = word.is_none() && self.exposures.heirs.contains(&boat);
-        let is_exposed = |(&version, Recalled { stages, are_all, .. }): (&Version, &Recalled)| {
-            let ran_the_track = is_on_track || is_heir || self.exposures.could_get(boat, version);
-            let is_for_it = |it: &&Stage| is_heir || it.includes(boat) && (ran_the_track || !it.is_for_all());
-            let could_get = ran_the_track && !are_all || stages.iter().any(is_for_it);
+        let is_exposed = |(&version, recalled): (&Version, &Recalled)| {
+            let could_get = is_heir && !(recalled.are_all && recalled.stages.is_empty())
+                || recalled.could_reach(boat, is_on_track || self.exposures.could_get(boat, version))
+                || self.may_have_been_a_clone(boat, version, recalled);
             (could_get || word.is_some_and(|it| it.state.running == Some(version))).then_some(version)
         };
         let exposed_to: Vec<_> = self.versions.iter().filter_map(is_exposed).collect();

@@ -7,6 +7,7 @@ mod sea;
 mod shore_alone;
 mod three_shores;
 
+mod a_clone_may_take_any_name;
 mod a_clone_speaks_for_nobody;
 mod a_cut_off_shore_is_told_truly;
 mod a_few_boats_decide_nothing;

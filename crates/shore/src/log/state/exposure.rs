@@ -2,7 +2,7 @@
 //!
 //! The signed records cannot say: a rotation drops the stages of such a version, and a label's declaration replaces the last.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use driftnet_release::{BitSet, BoatId, TrackName, Version};
 use serde::{Deserialize, Serialize};
@@ -25,8 +25,20 @@ pub(crate) struct Exposures {
     /// The boats that have said that their detector got a model of the track under another name. No label or stage shows which.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub heirs: BTreeSet<BoatId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub partings: Vec<Parting>,
     /// Every boat that labels have ever put on the track. Each is in one group, that of the last time that they did.
     runners: Vec<Runners>,
+}
+
+/// The end of a clone. One hull has given up this boat's name, and may sail on under another with the model that it had.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Parting {
+    pub boat: BoatId,
+    /// The track's newest version at the time.
+    pub newest: Version,
+    /// The places of the amendments that came while the clone stood.
+    pub amendments: Range<u32>,
 }
 
 /// The boats that labels put on a track while this version was its newest.

@@ -18,15 +18,16 @@ mod tokens;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::LazyLock,
 };
 
 use bytes::Bytes;
-use driftnet_release::{TrackName, Version};
+use driftnet_release::{BoatId, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clones::Clones;
-pub(crate) use self::exposure::{Exposures, Runners};
+pub(crate) use self::exposure::{Exposures, Parting, Runners};
 pub(crate) use self::instructions::{Counted, StandingHold};
 pub(crate) use self::own_stages::{OwnStage, OwnStages};
 use self::{
@@ -128,7 +129,9 @@ impl State {
         if let AuditAction::Amended { number, .. } = entry.action {
             self.amendments = self.amendments.max(number);
         }
-        self.clones.apply(&entry.action);
+        if let Some((boat, amendments)) = self.clones.apply(&entry.action, self.amendments) {
+            self.note_parting(boat, &amendments);
+        }
         self.instructions.apply(entry);
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
         if !entry.track.is_default() {
@@ -152,6 +155,16 @@ impl State {
             self.steering.overrule(TrackName::DEFAULT, entry);
             self.tracks.iter_mut().for_each(|(&track, state)| state.steering.overrule(track, entry));
         }
+    }
+
+    fn note_parting(&mut self, boat: BoatId, amendments: &Range<u32>) {
+        let newest = self.releases.all().map(|(version, _)| version).max();
+        self.exposures.partings.extend(newest.map(|newest| Parting {
+            boat,
+            newest,
+            amendments: amendments.clone(),
+        }));
+        self.tracks.values_mut().for_each(|track| track.note_parting(boat, amendments));
     }
 
     /// Whether an entry from a time that has been archived still matters.
