@@ -612,7 +612,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold. Left: its clock stopped too, no boat had heard its order, and that had a length | partly fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | fixed | [521](../521-the-boats-around-a-fall.md) |
-| 26. Found since 0.3.0 | A command of 0.3.0 cannot read a status that has the alert `split`, or an entry about it (from reading) | open | [411](../411-shores-meet-only-the-last-release.md) |
+| 26. Found since 0.3.0 | A command of 0.3.0 cannot read a status that has the alert `split`, or an entry about it, or that of a lone shore which awaits its boats after a start (from reading). Left: it shows `split` only in the audit log, and gives a restore as the reason for the wait | partly fixed | [411](../411-shores-meet-only-the-last-release.md) |
 | 26. Found since 0.3.0 | With a sister's `data/` and both disks full, a boat cannot save its record, and a restart forgets its loads (swarm seed 3956000038) | open | [422](../422-the-service-record.md) |
 | 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
@@ -639,5 +639,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | With the radio down and no `interface`, frames leave by a wide route of another link. Left: a radio that has been down since the daemon started | partly fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | fixed | [402](../402-three-tests-that-passed-by-luck.md) |
 | 26. Found since 0.3.0 | The forecast counts only a long, slow radio, or one that is dead at shore | fixed | [542](../542-what-shore-knows-of-radios.md) |
-| 26. Found since 0.3.0 | The commands of 0.3.0 cannot read the status of a shore that has raised the alert `split` (from reading) | open | [411](../411-shores-meet-only-the-last-release.md) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |

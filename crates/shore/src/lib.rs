@@ -79,5 +79,5 @@ pub use self::{
     shore::Shore,
     station::Station,
     timers::WITNESS_TIMEOUT,
-    view::{BoatLog, BoatView, Event, FleetView, HoldOrder, HoldView, ShoreView, TrialView},
+    view::{BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, ShoreView, TrialView},
 };

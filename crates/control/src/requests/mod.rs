@@ -4,6 +4,7 @@
 //! [API](crate::api). Either way the same server answers it, and verifies all that it is handed.
 
 pub mod sharing;
+mod stand_ins;
 mod traffic;
 mod who;
 pub mod wire;
@@ -161,6 +162,7 @@ pub enum Reply {
         traffic_by_radio: Vec<RadioTraffic>,
         #[serde(default)]
         sharing: Vec<sharing::Sharing>,
+        #[serde(default, with = "stand_ins::optional")]
         fleet: Option<FleetView>,
     },
     Records {
@@ -168,7 +170,7 @@ pub enum Reply {
         records: Vec<Bytes>,
     },
     /// The order is synced, and this is the fleet after it.
-    Obeyed(FleetView),
+    Obeyed(#[serde(with = "stand_ins")] FleetView),
     /// The bundle or the hold is synced.
     Done,
     Refused(String),

@@ -4,6 +4,7 @@
 //! copy of the command. These rules keep them working together:
 //! - A field that is not known is ignored, so a new one can go anywhere. Give it `#[serde(default)]`.
 //! - A request that is not known is refused, and the error names both versions.
+//! - A variant that is not known makes a whole reply unreadable. Give it a [stand-in](driftnet_shore::FleetView::with_stand_ins).
 //! - Never rename or remove a field or a variant.
 //!
 //! A boat answers a command of any release, since its package can be years old. Shore and a command work together only

@@ -393,6 +393,7 @@ mod tests {
             history: Default::default(),
             unlogged_rollbacks: Vec::new(),
             audit,
+            displaced: Vec::new(),
         }
     }
 

@@ -24,6 +24,7 @@ pub use self::{
 };
 pub(crate) use self::{
     local::LocalLog,
+    note::stand_in,
     sharing::{EntryId, Sharing},
     state::State,
     term::{Position, Term},

@@ -72,8 +72,8 @@ impl Entry {
     }
 }
 
-/// What a shore on 0.3.0 reads in place of a kind that it lacks. It shows the words, and changes no state.
-fn stand_in(action: &AuditAction) -> Option<AuditAction> {
+/// What a shore or a command of 0.3.0 reads in place of a kind that it lacks. It shows the words, and changes no state.
+pub(crate) fn stand_in(action: &AuditAction) -> Option<AuditAction> {
     let what = match action {
         AuditAction::Alerted(Alert::Split) => "alert: some boats follow other amendments",
         AuditAction::Cleared(Alert::Split) => "alert over: some boats follow other amendments",

@@ -97,6 +97,7 @@ impl Shore {
             history: history(track),
             unlogged_rollbacks: unlogged_rollbacks(track, self.cluster.as_ref()),
             audit: cx.log.entries().iter().filter(|entry| entry.bears_on(track.name)).cloned().collect(),
+            displaced: Vec::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ShoreView;
+use super::{Displaced, ShoreView};
 use crate::{
     delivery::Delivery,
     findings::{Alert, Finding, Unproven},
@@ -57,6 +57,9 @@ pub struct FleetView {
     pub unlogged_rollbacks: Vec<Version>,
     /// The latest entries that bear on the track, oldest first.
     pub audit: Vec<Entry>,
+    /// Empty, except on the way to a command. See [`Self::with_stand_ins`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub displaced: Vec<Displaced>,
 }
 
 impl FleetView {
