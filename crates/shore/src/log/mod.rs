@@ -17,13 +17,14 @@ mod volumes;
 use driftnet_node::Ticket;
 use driftnet_release::{Record, Verified};
 
-pub(crate) use self::state::{Clones, Counted, Exposures, OwnStage, Runners, StandingHold};
+pub(crate) use self::state::{Clones, Counted, Exposures, OwnStage, Parting, Runners, StandingHold};
 pub use self::{
     entry::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack},
     state::{History, PastRollback, Token},
 };
 pub(crate) use self::{
     local::LocalLog,
+    note::stand_in,
     sharing::{EntryId, Sharing},
     state::State,
     term::{Position, Term},
