@@ -70,3 +70,25 @@ Only the pauses were measured by themselves. [The targets](targets.md) have the 
 
 - We took each shard of the test of every call for three busy cores, and queued them. Each uses one, and in a row they took 13 minutes.
 - The tests of open bugs mount their own `/dev/shm`, which hid the folder that we gave them. They keep `/tmp`.
+
+## The first whole run
+
+Thirteen cores were too few. With 65 tests and a dozen scripts confined to them, 75 threads waited to run, etcd lost its leader, and two of the
+rig's tests of three shores failed with their radio 18 and 30 ms late. Other builds were using those cores too. The simulations, on the other 19, then ended last.
+So real daemons may now use every core, a quarter are theirs alone, and 48 tests run at once.
+
+## A second reader
+
+Someone who wrote none of these changes read them all, with the other tests that changed at the same time. They found these weaker:
+
+| Test | How | What became of it |
+|---|---|---|
+| `verify/gate` | It only reports a heartbeat that is overtaken, which happened in two runs of ten. | It is an open bug, and is treated as `known_bug` treats one. |
+| `on_several_radios` | It went from 30 seeds to 25, and left out a seed that fails. | Both are restored. |
+| The rival track of one name | Its story avoids a neighbour that needs a restart. | That is a documented limit, with no test. |
+| Two schedules that meet under a cap | Shore's clock now aligns both, so their rests do not differ. | Unchanged. A variant with unset clocks is expected to fail. |
+| `few_messages_are_lost_…` | The fleet that does not yield must lose four times as much, and no longer three times the limit. | Unchanged. The product's own limits are the same. |
+| The two longer waits above | Neither had failed. | Unchanged, since the limit only ends a test that hangs. |
+| The twelve tests in `known_bug` | A fix could regress unseen. | Unchanged. |
+| All daemon tests | In memory, a kill seldom lands inside a sync. | Unchanged. The package's test and the tests that fail each call still cover that. |
+| `holding_a_boat_that_is_ahead`, `receipts_wait_while_…` | Each lost one minor assertion. | Unchanged. |

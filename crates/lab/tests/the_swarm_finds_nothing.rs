@@ -13,7 +13,8 @@ use rayon::prelude::*;
 ///
 /// A few stories in a thousand show one on any dice, and which they are changes with the protocol. So one of these that
 /// passes is only pointed out.
-const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[("3000000039", OpenBug::SettlesLate)];
+const EXPECTED_TO_FAIL: &[(&str, OpenBug)] =
+    &[("3000000039", OpenBug::SettlesLate), ("700000101", OpenBug::BreaksTheCap)];
 
 /// Only these can be expected. A broken promise about what a boat runs never is.
 #[derive(Clone, Copy, Debug)]
@@ -103,9 +104,10 @@ fn and_those_seeds_have_clones_and_copied_data_folders() {
 
 #[test]
 fn on_several_radios() {
-    let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 25;
-    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 25);
+    let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 30;
+    assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 30);
     play(seeds);
+    play(700_000_101..700_000_102);
 }
 
 #[test]
