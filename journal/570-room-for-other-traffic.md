@@ -165,3 +165,9 @@ The last row is the half minute that sensing takes. `even` at 1% took 455 s and 
 A captured boat that claims heavy traffic slows the fleet to the share for relayed messages, and its neighbours to the floor. The strip
 then took 1,085 and 1,075 s.
 No signature could prevent that, since its claim may be true.
+
+## What a check found
+
+**Gated spells fell under the floor.** They hold whole symbols, rounded down. At 500 kbps and a load of 0.2 that was one symbol, or 12%
+of the air, where short spells take 30%. A station now keeps its spells short in that case, as it did when no symbol fitted.
+Rounding up would have given 25%, which is still less, and would have taken air that the rests need. Nothing changes at 2 Mbps.

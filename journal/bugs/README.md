@@ -640,3 +640,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | The forecast counts only a long, slow radio, or one that is dead at shore | fixed | [542](../542-what-shore-knows-of-radios.md) |
 | 26. Found since 0.3.0 | The commands of 0.3.0 cannot read the status of a shore that has raised the alert `split` (from reading) | open | [411](../411-shores-meet-only-the-last-release.md) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |
+| 26. Found since 0.3.0 | On a slow radio, whole symbols take gated spells under the floor of a fifth of the air | fixed | [570](../570-room-for-other-traffic.md#what-a-check-found) |

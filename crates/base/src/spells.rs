@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use crate::{LEAST_SHARE, Time};
 
 /// Each period begins with a spell, on a clock that all senders share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,10 +27,11 @@ impl Spells {
         Self { symbols, symbol, period: (symbol * symbols).div_f64(share), are_gated: false }
     }
 
-    /// Gated spells that take at most this `share` of each `period`, unless that holds no symbol.
+    /// Gated spells that take at most this `share` of each `period`, unless its whole symbols would take less than
+    /// [`LEAST_SHARE`].
     pub fn gated(period: Duration, share: f64, symbol: Duration) -> Option<Self> {
         let symbols = (period.div_duration_f64(symbol) * share) as u32;
-        (symbols > 0).then_some(Self { symbols, symbol, period, are_gated: true })
+        Some(Self { symbols, symbol, period, are_gated: true }).filter(|it| it.share() >= LEAST_SHARE)
     }
 
     pub fn length(&self) -> Duration {
@@ -64,5 +65,11 @@ mod tests {
         assert_eq!(spells.map(|it| (it.symbols, it.period.as_millis())), [(4, 24), (2, 24), (1, 100)]);
         let symbols = |symbol| Spells::gated(millis(100), 0.7, millis(symbol)).map(|it| it.symbols);
         assert_eq!([symbols(6), symbols(80)], [Some(11), None]);
+    }
+
+    #[test]
+    fn whole_symbols_do_not_take_gated_spells_under_the_floor() {
+        let symbols = |symbol| Spells::gated(millis(200), 0.23, millis(symbol)).map(|it| it.symbols);
+        assert_eq!([6, 13, 25, 45].map(symbols), [Some(7), None, None, Some(1)]);
     }
 }
