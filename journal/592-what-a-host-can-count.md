@@ -40,3 +40,13 @@ For 3 MB to 24 boats beside `even`, 5%, one run each, with the protocol's first 
 
 A forecast takes yielding as a cap of the same share, and goes only by past deliveries that had that share. Before, a delivery on a
 silent channel would have foretold one on a shared channel.
+
+## Our own frames, taken for others
+
+The subtraction took one datagram of one socket for one frame of the interface. A check on real daemons broke that in three ways.
+
+| Case | The fleet's share on a silent channel | Now |
+|---|--:|---|
+| Two radios on one interface, with two ports | 20% | The frames of every radio on the interface are taken off. |
+| An MTU of 1,400 | 30% | A datagram counts as the fragments that the interface's MTU makes of it. IP's own counts of fragments are for the whole host, so another link's would have hidden real traffic. |
+| One boat's firewall drops Driftnet's port | 45% | Open. That boat's socket sees nothing, so it cannot know that a delivery is under way. |

@@ -641,3 +641,5 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | The commands of 0.3.0 cannot read the status of a shore that has raised the alert `split` (from reading) | open | [411](../411-shores-meet-only-the-last-release.md) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |
 | 26. Found since 0.3.0 | On a slow radio, whole symbols take gated spells under the floor of a fifth of the air | fixed | [570](../570-room-for-other-traffic.md#what-a-check-found) |
+| 26. Found since 0.3.0 | Two radios on one interface take each other's frames for other traffic, and fall to a fifth of the air | fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
+| 26. Found since 0.3.0 | With an MTU under 1,500, the fragments of symbols pass for other traffic. Left: on a host that has real traffic too, fragments of lost symbols add to the load (from reading) | partly fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |

@@ -79,7 +79,7 @@ impl ProtocolLoop {
                 .filter(|it| ready.datagrams[it.index()])
                 .for_each(|it| self.receive_waiting(it));
             for sharer in &mut self.sharers {
-                sharer.follow(self.clock.now(), &mut self.node, &mut self.radios[sharer.radio].udp);
+                sharer.follow(self.clock.now(), &mut self.node, &mut self.radios);
             }
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 self.handle_input(input);

@@ -13,7 +13,7 @@ use driftnet_node::{Frame, RadioNumber, Time, wire::Unsealed};
 use driftnet_release::BoatId;
 use driftnet_shore::Station;
 
-use super::{Role, addresses::Addresses, udp::Udp};
+use super::{Role, addresses::Addresses, sharing::OwnFrames, udp::Udp};
 
 /// By the index of each radio's number.
 pub struct Radios([Option<Radio>; RadioNumber::MOST]);
@@ -54,6 +54,10 @@ impl Radios {
     /// By the index of each radio's number.
     pub fn sockets(&self) -> [Option<BorrowedFd<'_>>; RadioNumber::MOST] {
         self.0.each_ref().map(|radio| radio.as_ref()?.udp.socket())
+    }
+
+    pub fn own_frames(&mut self) -> Vec<OwnFrames> {
+        self.0.iter_mut().flatten().map(|radio| radio.udp.own_frames()).collect()
     }
 
     pub fn traffic(&self) -> Vec<RadioTraffic> {

@@ -15,12 +15,12 @@ use driftnet_gate::notice::{self, NOTICE_AT_LEAST_EVERY, NOTICE_EVERY};
 use driftnet_host::config::{self, Config};
 use driftnet_node::{InterfaceCounters, Node, OtherTraffic, RadioKind, RadioNumber, Time};
 
-pub use self::residue::Amount;
+pub use self::residue::{Amount, OwnFrames};
 use self::{gate::GateLink, residue::Residue};
 use super::{
     inbox::{Input, Post},
+    radios::Radios,
     timers,
-    udp::Udp,
 };
 
 pub struct Sharer {
@@ -79,16 +79,18 @@ impl Sharer {
     }
 
     /// Call at each turn of the loop, once the waiting datagrams have been read: until then they pass for other traffic.
-    pub fn follow(&mut self, now: Time, node: &mut Node, udp: &mut Udp) {
+    pub fn follow(&mut self, now: Time, node: &mut Node, radios: &mut Radios) {
         if now >= self.counted_at + timers::COUNTERS_INTERVAL {
             self.counted_at = now;
-            self.count(udp).into_iter().for_each(|counters| node.handle_counters(now, self.radio, counters));
+            self.count(radios)
+                .into_iter()
+                .for_each(|counters| node.handle_counters(now, self.radio, counters));
         }
         if now >= self.told_at + NOTICE_EVERY {
             self.told_at = now;
             let socket =
                 self.gate_socket.clone().or_else(|| self.interface.as_deref().map(notice::socket_of));
-            self.gate.tell(socket.zip(udp.port()), now, node.rests(now, self.radio));
+            self.gate.tell(socket.zip(radios[self.radio].udp.port()), now, node.rests(now, self.radio));
             node.handle_gate(now, self.radio, self.gate.state == GateState::Works);
         }
     }
@@ -98,18 +100,18 @@ impl Sharer {
         node.handle_counters(now, self.radio, counters);
     }
 
-    fn count(&mut self, udp: &mut Udp) -> Option<InterfaceCounters> {
-        self.interface = udp.interface();
+    fn count(&mut self, radios: &mut Radios) -> Option<InterfaceCounters> {
+        self.interface = radios[self.radio].udp.interface();
         let name = self.interface.as_ref().filter(|_| self.counters_file.is_none())?;
         let Some(totals) = procfs::net::dev_status().ok().and_then(|mut all| all.remove(name)) else {
             self.interface = None;
             return None;
         };
-        let sent =
-            self.sent.read(Amount { frames: totals.sent_packets, bytes: totals.sent_bytes }, udp.put_on_air);
+        let (own_sent, own_received) = OwnFrames::on(name, &radios.own_frames());
+        let sent = self.sent.read(Amount { frames: totals.sent_packets, bytes: totals.sent_bytes }, own_sent);
         let received = self
             .received
-            .read(Amount { frames: totals.recv_packets, bytes: totals.recv_bytes }, udp.taken_from_air);
+            .read(Amount { frames: totals.recv_packets, bytes: totals.recv_bytes }, own_received);
         Some(InterfaceCounters {
             frames_sent: sent.frames,
             bytes_sent: sent.bytes,

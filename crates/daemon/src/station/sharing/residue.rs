@@ -8,6 +8,8 @@ use driftnet_node::wire::MAX_DATAGRAM;
 const LINK_HEADER: i64 = 14;
 /// IPv4 and UDP.
 const HEADERS: i64 = 28;
+const UDP_HEADER: usize = 8;
+const IP_HEADER: usize = 20;
 /// No IP packet that says anything is as short as ARP's.
 const ARP: i64 = 28;
 /// A debt that lasts through this many readings is for frames that the kernel dropped, and would hide as many real ones.
@@ -20,16 +22,47 @@ pub struct Amount {
 }
 
 impl Amount {
-    pub fn add_frame(&mut self, bytes: usize) {
-        (self.frames, self.bytes) = (self.frames + 1, self.bytes + bytes as u64);
+    /// The frames that a datagram of this `len` becomes, if the interface's `mtu` is known.
+    pub fn of_datagram(len: usize, mtu: Option<usize>) -> Self {
+        let carried = len + UDP_HEADER;
+        let room = mtu.map(|mtu| mtu.saturating_sub(IP_HEADER)).filter(|&room| room < carried);
+        // IP cuts at multiples of eight bytes, and the last fragment may fill its frame.
+        let frames = room.map_or(1, |room| 1 + (carried - room).div_ceil((room / 8).max(1) * 8));
+        // Every frame is taken to have a UDP header, which only the first has.
+        Self { frames: frames as u64, bytes: carried.saturating_sub(frames * UDP_HEADER) as u64 }
     }
 
-    pub fn take_back(&mut self, bytes: usize) {
-        (self.frames, self.bytes) = (self.frames.saturating_sub(1), self.bytes.saturating_sub(bytes as u64));
+    pub fn add(&mut self, more: Self) {
+        (self.frames, self.bytes) = (self.frames + more.frames, self.bytes + more.bytes);
+    }
+
+    pub fn take_back(&mut self, part: Self) {
+        self.frames = self.frames.saturating_sub(part.frames);
+        self.bytes = self.bytes.saturating_sub(part.bytes);
     }
 
     fn since(self, earlier: Self) -> Option<(i64, i64)> {
         Some((self.frames.checked_sub(earlier.frames)? as i64, self.bytes.checked_sub(earlier.bytes)? as i64))
+    }
+}
+
+/// What one radio has put on its interface, and taken from it. That leaves out echoes and failures.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct OwnFrames {
+    pub interface: Option<String>,
+    pub sent: Amount,
+    pub received: Amount,
+}
+
+impl OwnFrames {
+    /// What all of the station's `radios` have sent and received on one interface, which several may share.
+    pub(super) fn on(interface: &str, radios: &[Self]) -> (Amount, Amount) {
+        let (mut sent, mut received) = (Amount::default(), Amount::default());
+        for radio in radios.iter().filter(|it| it.interface.as_deref() == Some(interface)) {
+            sent.add(radio.sent);
+            received.add(radio.received);
+        }
+        (sent, received)
     }
 }
 
@@ -84,6 +117,12 @@ impl Residue {
 mod tests {
     use super::*;
 
+    impl Amount {
+        fn add_frame(&mut self, bytes: usize) {
+            self.add(Self { frames: 1, bytes: bytes as u64 });
+        }
+    }
+
     #[derive(Default)]
     struct Interface {
         all: Amount,
@@ -107,6 +146,32 @@ mod tests {
         let mut interface = Interface::default();
         assert_eq!(interface.second(160, 160, &[42, 42, 42]), Amount::default());
         assert_eq!(interface.second(160, 160, &[63, 63]), Amount { frames: 2, bytes: 98 });
+    }
+
+    #[test]
+    fn the_fragments_of_a_symbol_are_no_traffic() {
+        let cuts = [(1500, &[1514][..]), (1499, &[1506, 42]), (1400, &[1410, 138]), (576, &[586, 586, 410])];
+        for (mtu, fragments) in cuts {
+            let mut interface = Interface::default();
+            interface.second(0, 0, &[]);
+            interface.own.add(Amount::of_datagram(1472, Some(mtu)));
+            fragments.iter().for_each(|&bytes| interface.all.add_frame(bytes));
+            interface.all.add_frame(63);
+            assert_eq!(interface.second(0, 0, &[]), Amount { frames: 1, bytes: 49 }, "{mtu}");
+        }
+    }
+
+    #[test]
+    fn every_radio_on_an_interface_counts_as_its_own_and_no_other_does() {
+        let amount = |frames| Amount { frames, bytes: 100 * frames };
+        let radio = |interface: Option<&str>, frames| OwnFrames {
+            interface: interface.map(String::from),
+            sent: amount(frames),
+            received: amount(10 * frames),
+        };
+        let radios =
+            [radio(Some("wlan0"), 1), radio(Some("wlan1"), 2), radio(Some("wlan0"), 4), radio(None, 8)];
+        assert_eq!(OwnFrames::on("wlan0", &radios), (amount(5), amount(50)));
     }
 
     #[test]

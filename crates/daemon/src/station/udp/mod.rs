@@ -6,7 +6,7 @@ mod routes;
 
 use std::{
     collections::VecDeque,
-    io,
+    fs, io,
     net::{SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::{AsFd, BorrowedFd},
     time::Instant,
@@ -25,7 +25,10 @@ use socket2::SockRef;
 
 use self::everyone::Everyone;
 pub use self::routes::Routes;
-use super::{sharing::Amount, timers};
+use super::{
+    sharing::{Amount, OwnFrames},
+    timers,
+};
 
 /// Fewer datagrams than this are sent between two readings of the socket.
 const MAX_ECHOES: usize = 256;
@@ -37,8 +40,10 @@ const LOOPBACK: u32 = 1;
 pub struct Udp {
     pub traffic: Traffic,
     /// The datagrams that the interface has counted too, which leaves out echoes and failures.
-    pub put_on_air: Amount,
-    pub taken_from_air: Amount,
+    put_on_air: Amount,
+    taken_from_air: Amount,
+    /// The interface's, when it was last looked at.
+    mtu: Option<usize>,
     number: RadioNumber,
     /// `None` until the radio could first be opened.
     socket: Option<UdpSocket>,
@@ -60,6 +65,7 @@ impl Udp {
             traffic: Traffic::default(),
             put_on_air: Amount::default(),
             taken_from_air: Amount::default(),
+            mtu: None,
             number,
             socket: None,
             radio: radio.clone(),
@@ -88,6 +94,15 @@ impl Udp {
         Some(self.socket.as_ref()?.local_addr().ok()?.port())
     }
 
+    /// Looks at the interface afresh, since its MTU decides how many frames a datagram is.
+    pub fn own_frames(&mut self) -> OwnFrames {
+        let interface = self.interface();
+        let mtu =
+            interface.as_ref().and_then(|it| fs::read_to_string(format!("/sys/class/net/{it}/mtu")).ok());
+        self.mtu = mtu.and_then(|text| text.trim().parse().ok());
+        OwnFrames { interface, sent: self.put_on_air, received: self.taken_from_air }
+    }
+
     /// The interface that broadcasts leave by, unless that is loopback or cannot be told.
     pub fn interface(&mut self) -> Option<String> {
         let index = match &self.radio.interface {
@@ -112,7 +127,7 @@ impl Udp {
                 self.everyone.heard(self.quiet_since, from);
                 self.traffic.received += 1;
                 self.traffic.received_bytes += len as u64;
-                self.taken_from_air.add_frame(len);
+                self.taken_from_air.add(Amount::of_datagram(len, self.mtu));
                 return Some((&buffer[..len], from));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -125,7 +140,8 @@ impl Udp {
     pub fn is_echo(&mut self, datagram: &[u8]) -> bool {
         let place = self.sent.iter().position(|end| datagram.ends_with(end));
         let echo = place.and_then(|at| self.sent.remove(at));
-        echo.inspect(|_| self.taken_from_air.take_back(datagram.len())).is_some()
+        echo.inspect(|_| self.taken_from_air.take_back(Amount::of_datagram(datagram.len(), self.mtu)))
+            .is_some()
     }
 
     /// Call before each frame. On links a symbol is background, so that a radio which heeds marks sends all else first. Talk is
@@ -161,7 +177,7 @@ impl Udp {
         let mut failure = None;
         let mut send = |address| {
             match self.routes.send(socket, datagram, address) {
-                Ok(()) => self.put_on_air.add_frame(datagram.len()),
+                Ok(()) => self.put_on_air.add(Amount::of_datagram(datagram.len(), self.mtu)),
                 Err(error) => failure = Some(error),
             }
             self.traffic.sent += 1;
@@ -184,8 +200,10 @@ impl Udp {
         self.mark(false);
         if let (Some(socket), SocketAddr::V4(to)) = (&self.socket, to) {
             // The doctor asks again.
-            let _ =
-                self.routes.send(socket, datagram, to).map(|()| self.put_on_air.add_frame(datagram.len()));
+            let _ = self
+                .routes
+                .send(socket, datagram, to)
+                .map(|()| self.put_on_air.add(Amount::of_datagram(datagram.len(), self.mtu)));
         }
     }
 
