@@ -171,3 +171,13 @@ No signature could prevent that, since its claim may be true.
 **Gated spells fell under the floor.** They hold whole symbols, rounded down. At 500 kbps and a load of 0.2 that was one symbol, or 12%
 of the air, where short spells take 30%. A station now keeps its spells short in that case, as it did when no symbol fitted.
 Rounding up would have given 25%, which is still less, and would have taken air that the rests need. Nothing changes at 2 Mbps.
+
+These are open:
+
+| Find | Cause |
+|---|---|
+| On `bay` at `even` 5%, frames of 1,400 bytes lose 12 to 14 points on three seeds, and the worst boat 29 to 38. Frames of 200 lose 3. With no yielding the long ones lose 25. | A rest of 8 ms barely holds one try of 6 ms. Only the host that sends such frames knows their length, and neighbours must agree on the period. So the length would have to travel in the sighting, which we have not tried. |
+| Heartbeats both ways over one hop get the share for relayed messages. | Their two counters rise together, as a relay's do. |
+| With a cap of 0.2 the forecast leaves yielding out. A simulated delivery went from 346 to 967 s. | `YieldStatus::leaves` never goes under the least cap. |
+| A stated load over 0.2 is shown on the word of a silent neighbour. | `choose_spells` names the busiest neighbour whenever the station's own counters are not steady. |
+| Later IPv4 fragments pass the gate. | They have no port, so the rule that lets Driftnet's through lets all through. |
