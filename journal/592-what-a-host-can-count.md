@@ -50,3 +50,12 @@ The subtraction took one datagram of one socket for one frame of the interface. 
 | Two radios on one interface, with two ports | 20% | The frames of every radio on the interface are taken off. |
 | An MTU of 1,400 | 30% | A datagram counts as the fragments that the interface's MTU makes of it. IP's own counts of fragments are for the whole host, so another link's would have hidden real traffic. |
 | One boat's firewall drops Driftnet's port | 45% | Open. That boat's socket sees nothing, so it cannot know that a delivery is under way. |
+
+With the first two mended, both fleets kept all of the air, and a heartbeat was still found at an MTU of 1,400 (one run each).
+
+Two more faults are open. Both come of counting frames while symbols flow.
+
+- **Steady drops hide a heartbeat.** With 1% of a sender's frames dropped in its kernel, its host's heartbeat was not seen in 150 s,
+  against 21 s with no drops. Each drop is a fresh debt that cancels a real frame, so forgiving old debts does not help.
+- **ARP makes a sender yield,** after 19 s of looking for five absent hosts. A second is excused only if its bytes match exactly,
+  which a swinging queue spoils.

@@ -649,3 +649,5 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
+| 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
+| 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
