@@ -52,3 +52,8 @@ In a fleet, it is the marks that spare other traffic.
 **What is left.** In a simulated fleet, most of the wait is no longer the sender's queue. A frame needs its sender and its receiver free at the same moment, and waits for that as
 [receipts do](135-a-common-rest.md). Only idle time mends that, and the table shows its price. The queue is also not shortened on a link that carries under three quarters of `rate`,
 since a long trip there cannot be told from a distant neighbour.
+
+## A very distant link
+
+With a round trip of half a minute or more, no receipt comes in time to be timed. The allowance then stayed at its least, and 1 MB that had taken
+800 to 1,000 s took 1,400 s or never came. An older test caught that. The trip that the offers show now counts too, and 23 of 24 runs have their former times exactly.

@@ -93,7 +93,9 @@ impl Pipe {
         let further = QUEUED_PER_FURTHER_FEED * feeds.saturating_sub(1) as f64;
         let least = QUEUED_FOR_ONE_FEED + further + self.rate.within(JITTER);
         let queued = self.queue.allowance(cx.now, least..=most, self.idle_trip, self.rate.per_second());
-        let at_the_rate = self.queue.reviewed_trip.div_duration_f64(cx.radio.airtime(MAX_DATAGRAM));
+        // On a very distant link no receipt comes in time to be timed, and only the offers show the trip.
+        let trip = self.queue.reviewed_trip.max(self.round_trip);
+        let at_the_rate = trip.div_duration_f64(cx.radio.airtime(MAX_DATAGRAM));
         (self.holds() + queued).max(at_the_rate * LEAST_OF_THE_RATE).min(self.holds() + most)
     }
 
