@@ -36,7 +36,8 @@ while the other hull ran the version out of range. The same held with the label,
 
 The state works this out from the entries that it already had, so the log has nothing new.
 
-**Cost.** Any absent boat holds up the all-clear of such a version. A boat that was enrolled during the alert without the label, and is no heir, has nothing to say
+**Cost.** Any absent boat holds up the all-clear of such a version. A relay speaks only after shore's next list, which in a quiet fleet can be ten minutes away.
+On real daemons, a relay in range was cleared about 80 s after the rollback in one run, and after 90 to 125 s in another. A boat that was enrolled during the alert without the label, and is no heir, has nothing to say
 after the rollback of a narrow stage. It stays listed until it gets the label or is revoked.
 
 **What is left.** After a narrow stage, shore still misses an unheard heir without the label whose enrolment it got before the alert or after `resolve-clone`. To close that,
