@@ -947,7 +947,7 @@ Nearly all of these were in code that is new since 0.3.0, and had passed its own
 
 ## Several radios, other traffic and the late mends
 
-Three checks, none by an author, had about half an hour each with e8ba9d06 and a2d83216. They played about 60 stories on real daemons and 130 in the simulator.
+Three checks, none by an author, had about half an hour each with e8ba9d06 and a2d83216. They played dozens of stories on real daemons, most of them once, and about 220 in the simulator.
 The machine's load was 70 to 350, and no relay's lateness was measured, so their real timings are rough. [The table of bugs](bugs/README.md) has each find.
 
 | What was tried | What broke | What held |
@@ -955,7 +955,7 @@ The machine's load was 70 to 350, and no relay's lateness was measured, so their
 | Old disks, holds and splits | A clone that is enrolled again out of range fell out of an all-clear. `guard` and `recover` ignored the version that a hold began on. | A frozen or replaced shore, heirs that shore had heard, five stories of `reunite` |
 | `health` and `publish` | Six forms of a class's score passed for the model's. A model inside a cache shipped that cache's token. | The other links into caches |
 | Several radios | A short, lossy or slow radio slowed a delivery or a recall. The forecast counted the wrong radios. A config could break one radio and pass its trial on another. | Radios that vanish, appear or hear one way, fleets that only two radios connect, and 0.3.0 as shore, relay and boat |
-| Other traffic | Full-size frames were hardly protected. Driftnet's own frames could pass for other traffic, and gated spells fell under the floor. | |
+| Other traffic | Full-size frames were hardly protected. Driftnet's own frames could pass for other traffic, and gated spells fell under the floor. Dropped frames hid a heartbeat. | Boats on 0.3.0 took releases, rollbacks and the new program at the floor. The gate lost nothing when it was killed, stopped or flushed. |
 
 Two runs under load, of 21 boats, three shores and two tracks with 100 s of faults, were checked against the promises. In each, 37 of the 38 checks found nothing. The other flagged last
 stages that lacked two boats, which looks like the holdback that the checker does not allow for. Two longer runs were cut short, and left no record.
