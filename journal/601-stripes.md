@@ -1,7 +1,7 @@
 # Stripes, and the main job on several radios
 
-The target was the main job in half the time on two radios: a mean of 415 s. **That mean was not shown, and this design
-probably cannot reach it.** Two radios take about 0.54 of one radio's time. Every figure is the seconds until the last boat holds
+The target was the main job in half the time on two radios: a mean of 415 s. **That mean was missed, and this design
+probably cannot reach it.** Two radios take about 0.55 of one radio's time. Every figure is the seconds until the last boat holds
 45 MB, from one simulated run. Triples are convoys, survey and patrols of 150 boats, on seed 1, which was also used for tuning.
 
 ## The design
@@ -81,7 +81,8 @@ On eight boats that took the notes of wariness from 14 to none.
 | Three radios | patrols | 416 | 1.74 |
 | 11 Mbps on a third | survey | 726 | 2.07 |
 
-The other kinds of fleet have not been run at this size. The targets for the last two rows were a mean of 310 s, and 600 s.
+On 30 fresh fleets of all ten kinds, from seed 78001, two radios took 474 s on average and 619 at worst, which is 0.553 of one radio's time. One of the outposts carried 2.04 copies.
+The targets for the last two rows were a mean of 310 s, and 600 s.
 
 Of 133 small random fleets from seed 700000000 on, two failed. In 700000134 the story waited for boats whose first radio it had
 switched off, and the swarm no longer draws that. **Seed 700000101 is open:** the first radio took 0.313 of the air under a cap

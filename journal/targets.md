@@ -6,24 +6,34 @@ The main job's figures are from 59175bbd, and entries [235](235-the-channels-fin
 
 ## Since 0.3.0
 
-No work on speed has begun, because the wrong answers come first. The sections after this one are from 0.2.0.
+The sections after this one are from 0.2.0. Loss is the points that a delivery adds to other traffic's loss in its worst minute.
 
 | What | 0.3.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| The main job on a silent channel, mean of 30 fresh fleets | 844 | 841 | No slower | Met. Seven take over 900 s, for six, and the worst takes 1,106, for 1,095 |
-| [Beside other traffic](501-other-traffic-in-the-lab.md), `even` at 5%: seconds; points of loss added | 1,603; 24 | Unchanged | 1,600; 3 | Missed. Only the instrument is built, and each figure is one run |
-| `even` at 10% | Over 7,200; 42 | Unchanged | 2,400; 5 | Missed. 888 boats held the release by then |
-| `relayed` at 10% | 1,663; 95 | Unchanged | 2,000; 5 | Missed |
-| The same with a gate | | | 1,100 to 1,400 | Not begun |
-| Two radios | | | Half the time | Not begun. [A station's radio is now a part of its own](490-the-radio-apart-from-the-station.md), and the lab still refuses a second |
-| An old image of shore, a wrong clock or a copied folder gives no wrong answer | | | None | Partly met. [The independent check](checks.md#half-an-hour-against-each-change) found more, and three of its wrong answers are open |
-| The same for `health`, `publish` and the dashboard | | | None | The reported ones are mended, and [a few of each kind are left](bugs/README.md) |
-| [Wrong verdicts](440-stories-that-draw-more.md) in 2,000 releases to 900 boats with a past, from 702 | 34 | 20 | 5 | Missed |
-| Of those releases, the ones that need a person | 43 | 26 | 20 | Missed. Seven of the nine wait at 100% |
+| The main job on a silent channel, mean of 30 fresh fleets (seeds 78001 to 78003) | 870 | 858 | No slower | Met, and the difference is within chance. Six take over 900 s, for nine, and the worst takes 1,199, for 1,216 |
+| [Beside other traffic](570-room-for-other-traffic.md), `even` at 5%: seconds; loss | 1,603; 24 | 1,640; 2.8 | 1,600; 3 | Seconds just missed. This row and the next five are one run each on the archipelago |
+| `even` at 10% | Over 7,200; 42 | 2,723; 2.9 | 2,400; 5 | Seconds missed, and one boat lost 12 points, for 10 |
+| `relayed` at 10% | 1,663; 95 | 3,144; 3.8 | 2,000; 5 | Seconds missed. At 2,016 s the loss was 17 |
+| With gates, `even` at 5% | | 1,095; 1.6 | 1,100; 2 | Met |
+| With gates, `even` at 10% | | 1,681; 1.1 | 1,400; 2 | Seconds missed |
+| With gates, `relayed` at 10% | | 1,738; 2.7 | 1,200; 3 | Seconds missed |
+| Other traffic in frames of 1,400 bytes, on 100 boats: loss | 25 | 12 to 14 | 3 | Missed |
+| The breaches of the cap, 20.52 to 20.55 | | | None | [Partly met](560-one-account-with-a-limit-that-varies.md). Rollbacks in a crowd, and fleets with unset clocks, still break it |
+| [Other traffic's round trip on links](561-a-short-queue-on-links.md), in ms: one hop; in a fleet | 261; 289 | 54; 227 | Short | Met for one hop only |
+| A signed order that pauses or caps deliveries | | | | Not begun. The account's limit can already vary |
+| [Two radios](601-stripes.md), the same 30 fleets: mean; worst | | 474; 619 | 415; 600 | Missed. The design's bound is about 433 at nine hops. One fleet carried 2.04 copies |
+| Three radios, one fleet | | 416 | 310 | Missed |
+| Two radios and 150 boats: on `sea`; beside 10% on the first; one dies at the peak | | 619; 781; 583 to 694 | 900; 900; 850 | Met at that size, and not run on 1,000 |
+| A second radio of 11 Mbps on a third of the boats | | 726 | 600 | Missed, and it can be slower than one radio |
+| An old image of shore, a wrong clock or a copied folder gives no wrong answer | | | None | Partly met. `guard` and `recover` can still move a held boat, and [three mends leave a case each](bugs/README.md) |
+| The same for `health`, `publish` and the dashboard | | | None | The reported ones are mended, but for parts that are printed exactly as a log is |
+| [Wrong verdicts](521-the-boats-around-a-fall.md) in 2,000 releases to 900 boats with a past, from 267 fresh ones | 34 | 22 | 5 | Missed |
+| Of those releases, the ones that need a person | 43 | 26 to 50 | 20 | Missed. The two figures are two small samples |
 | No size of fleet is judged worse | | | | Met for wrong verdicts. Three boats need a person 140 times, for 111 |
 | Fleets on 0.3.0 and 0.2.0 take this program at sea | | | | Met on three real daemons, in CI |
 | The main job on 1,000 real daemons | | | Runs | Not run since 0.3.0 |
-| `.ci/run` on 32 cores, in minutes | | About 22 | 15 | Missed. The tests on real daemons mostly wait for timers |
+| Crates whose modules form a circle | | 6 | 0 | Missed. The program and shore have none now, and the detector's decisions are still among threads and files |
+| `.ci/run` on 32 cores, in minutes | | About 22 | 15 | Missed. The simulations alone take about 20,000 core-seconds |
 
 ## The main job on a channel
 
