@@ -77,6 +77,8 @@ Thirteen cores were too few. With 65 tests and a dozen scripts confined to them,
 rig's tests of three shores failed with their radio 18 and 30 ms late. Other builds were using those cores too. The simulations, on the other 19, then ended last.
 So real daemons may now use every core, a quarter are theirs alone, and 48 tests run at once.
 
+The next run passed, in 1,288 s with the old releases already built. The daemon tests ended at 925 s, with no remark. The simulations are now the long pole, at 1,106 s on 24 cores.
+
 ## A second reader
 
 Someone who wrote none of these changes read them all, with the other tests that changed at the same time. They found these weaker:

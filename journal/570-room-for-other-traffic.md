@@ -181,3 +181,26 @@ These are open:
 | With a cap of 0.2 the forecast leaves yielding out. A simulated delivery went from 346 to 967 s. | `YieldStatus::leaves` never goes under the least cap. |
 | A stated load over 0.2 is shown on the word of a silent neighbour. | `choose_spells` names the busiest neighbour whenever the station's own counters are not steady. |
 | Later IPv4 fragments pass the gate. | They have no port, so the rule that lets Driftnet's through lets all through. |
+
+## Ten fresh fleets
+
+Everything above was tuned on the archipelago, `bay` and the strip. These are drawn fleets of 1,000 beside `even` 5%, one run each, on ffd575cc. "Before" is 902d9284, which
+does not yield. A cell has the seconds, the points added in the worst minute, those for the worst boat, and the 99th percentile of a hop's wait in milliseconds.
+
+| Fleet | Seed | Before | By default | With gates |
+|---|--:|---|---|---|
+| marina | 78101 | 1,640; 27.0; 73; 5,472 | 1,553; 2.6; 8.4; 49 | 1,260; **3.6; 11.5; 311** |
+| survey | 78101 | 1,628; 29.3; 64; 4,604 | 1,649; **3.1**; 7.0; 51 | 975; **3.5; 14.8; 320** |
+| patrols | 78101 | 3,180; 19.8; 64; 5,194 | 2,187; 2.1; 8.8; 39 | 1,274; 1.2; 7.8; 188 |
+| crowd | 78101 | 1,366; 9.9; 44; 599 | 1,771; 1.4; 5.4; 30 | 1,213; 0.9; 5.0; 187 |
+| outposts | 78102 | 1,891; 10.8; 58; 1,247 | 2,569; 1.0; 6.2; 24 | 1,176; 0.3; 5.0; 186 |
+| convoys | 78102 | 1,703; 12.6; 52; 4,026 | 2,071; 1.3; 5.8; 32 | 1,332; 0.7; 5.8; 183 |
+| island | 78102 | 1,429; 24.1; 64; 2,976 | 1,404; 1.9; 6.7; 38 | 922; **2.5; 14.9; 269** |
+| waterways | 78103 | 1,632; 19.8; 70; 2,838 | 1,655; 2.2; 8.1; 38 | 1,027; 1.8; **11.6; 257** |
+| harbours | 78103 | 1,679; 20.9; 71; 1,845 | 2,486; 2.7; 8.5; 38 | 1,186; **2.3**; 8.2; 186 |
+| anchorage | 78103 | 1,621; 12.6; 57; 3,893 | 1,920; 1.0; 5.7; 32 | 1,188; 1.2; 7.1; 190 |
+| Mean | | 1,777; 18.7; 62; 3,270 | 1,926; 1.9; 7.1; 37 | 1,155; 1.8; 9.2; 228 |
+
+Bold figures miss their limit. By default the loss is a tenth of what it was, for 8% more time, and the anchorage's busiest link carried 2.002 copies.
+**With gates, half of the fleets break a limit on control,** which the archipelago had hidden. The rests follow the load that is sensed, and the quickest fleets lose most, so
+their rests are probably too short. That has not been traced.

@@ -11,10 +11,10 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 | What | 0.3.0 | Now | Target | State |
 |---|--:|--:|--:|---|
 | The main job on a silent channel, mean of 30 fresh fleets (seeds 78001 to 78003) | 870 | 858 | No slower | Met, and the difference is within chance. Six take over 900 s, for nine, and the worst takes 1,199, for 1,216 |
-| [Beside other traffic](570-room-for-other-traffic.md), `even` at 5%: seconds; loss | 1,603; 24 | 1,640; 2.8 | 1,600; 3 | Seconds just missed. This row and the next five are one run each on the archipelago |
-| `even` at 10% | Over 7,200; 42 | 2,723; 2.9 | 2,400; 5 | Seconds missed, and one boat lost 12 points, for 10 |
+| [Beside other traffic](570-room-for-other-traffic.md#ten-fresh-fleets), `even` at 5% on ten fresh fleets: mean seconds; worst loss | 1,777; 29 | 1,926; 3.1 | 1,600; 3 | Missed. Nine of the ten keep the limit on loss |
+| The same with gates | | 1,155; 3.6 | 1,100; 2 | Missed. Five of the ten break a limit on control's loss or wait |
+| `even` at 10%. This row and the next three are one run each on the archipelago, with the share set by hand | Over 7,200; 42 | 2,723; 2.9 | 2,400; 5 | Seconds missed, and one boat lost 12 points, for 10 |
 | `relayed` at 10% | 1,663; 95 | 3,144; 3.8 | 2,000; 5 | Seconds missed. At 2,016 s the loss was 17 |
-| With gates, `even` at 5% | | 1,095; 1.6 | 1,100; 2 | Met |
 | With gates, `even` at 10% | | 1,681; 1.1 | 1,400; 2 | Seconds missed |
 | With gates, `relayed` at 10% | | 1,738; 2.7 | 1,200; 3 | Seconds missed |
 | Other traffic in frames of 1,400 bytes, on 100 boats: loss | 25 | 12 to 14 | 3 | Missed |
