@@ -88,6 +88,16 @@ Of 133 small random fleets from seed 700000000 on, two failed. In 700000134 the 
 switched off, and the swarm no longer draws that. **Seed 700000101 is open:** the first radio took 0.313 of the air under a cap
 of 0.3, beside an uncapped second radio on half the boats. Fleets of hundreds were left out, for their cost.
 
+## On real daemons
+
+    driftnet-lab fleet waterways --seed 2450102 > /tmp/fleet.csv
+    driftnet-lab rig scenarios/canary-channel.toml --seed 2450102 --set fleet.positions=/tmp/fleet.csv --set fleet.model=46MB --set radios.2.kind=channel --data /dev/shm/fleet
+
+**The one run failed, and did not confirm the simulator,** which takes 418 s. Of the 1,000 daemons, 23 exited at their start with "Resource temporarily unavailable". The machine
+allows 32,768 threads, and a few other small fleets were running, so that limit is the likely cause. The other 977 held the release after 644 s, with a median of 623 s for the simulator's 393.
+The processors were about 85% busy, but the emulated radio was only 2.3 ms late at the 99th percentile, so lateness does not explain it. The busiest pair carried 0.89 copies on the first radio
+and 0.65 on the second, where the simulator has 0.69 on each. That points to a second radio that started late or ran slowly. It has not been traced.
+
 ## The designs that lost
 
 These come from a model that loses no beacon, made before the work began. The figures are for the archipelago, which takes 799 s
