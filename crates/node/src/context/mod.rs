@@ -14,6 +14,12 @@ use driftnet_release::FrameKey;
 pub(crate) use self::prover::{Proven, Prover};
 use crate::wire::{Keyring, Sealer};
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Gain {
+    Manifest,
+    VerifiedChunk,
+}
+
 pub(crate) struct Context {
     pub now: Time,
     pub id: BoatId,
@@ -21,8 +27,8 @@ pub(crate) struct Context {
     /// It numbers the station's frames, and no number may be used twice.
     pub sealer: Sealer,
     pub prover: Prover,
-    /// When this station last gained a manifest, or a verified chunk.
-    pub gained_at: Option<Time>,
+    /// What this station last gained of a release, and when.
+    pub gained: Option<(Gain, Time)>,
     /// Whether this station is trying to fetch any chunk.
     pub lacks_chunks: bool,
     /// The last position that this station was told, and when.
@@ -41,7 +47,7 @@ impl Context {
             rng,
             sealer,
             prover,
-            gained_at: None,
+            gained: None,
             lacks_chunks: false,
             fix: None,
             wall_clock_lead: None,

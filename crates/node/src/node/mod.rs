@@ -33,7 +33,7 @@ use self::{records::announce, second::SecondPlace, service::ServiceKeeper, spare
 use crate::{
     air::{Interface, Interfaces},
     chunks::{ChunkTable, EncodeCache, Stripes, Transfer, Vouching},
-    context::{Context, Prover},
+    context::{Context, Gain, Prover},
     instructions::{BoatsHold, LogSender},
     ledger::{Ledger, Ledgers},
     output::{Notice, Output, Outputs},
@@ -243,7 +243,7 @@ impl Node {
             Done::Assemble(chunk, result) => {
                 table.handle_assembled(cx, interfaces, out, &chunk, &result);
                 if result.is_ok() {
-                    cx.gained_at = Some(now);
+                    cx.gained = Some((Gain::VerifiedChunk, now));
                 }
                 self.tracks.iter_mut().for_each(|track| track.handle_assembled(now, &chunk, &result));
             }

@@ -6,6 +6,7 @@ use driftnet_store::{Contents, Job, JobError, Past};
 
 use super::Node;
 use crate::{
+    context::Gain,
     ledger::{Ledger, LedgerError},
     output::{Event, Notice, Outputs, Ticket},
     saves::{Save, Urgency},
@@ -173,7 +174,7 @@ impl Node {
         self.gossip.learnt(&mut self.cx, &mut self.interfaces, &self.ledgers, record);
         self.tell_tracks(record, forbids_more);
         if record.content.release().is_some() {
-            self.cx.gained_at = Some(self.cx.now);
+            self.cx.gained = Some((Gain::Manifest, self.cx.now));
         }
     }
 

@@ -14,12 +14,12 @@
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd};
+use driftnet_base::{MAX_DATAGRAM, RadioKind, Time, TokenBucket, crowd};
 
 use super::timers::{DOWNLOAD_STALL_TIMEOUT, INTAKE_BURST, MAX_INTAKE_PER_BYTE, MAX_REST, REDRAW_DELAY};
 use crate::{
     air::{Class, Interface, Turn, Wait},
-    context::Context,
+    context::{Context, Gain},
 };
 
 /// Bytes of reports in a frame. While a release moves, a frame must fit in a control slot, where it often meets another.
@@ -59,10 +59,13 @@ pub(crate) fn is_busy(cx: &Context, interface: &Interface) -> bool {
     interface.egress.is_busy(cx.now)
 }
 
-/// Whether this boat is gaining by a release. Under a schedule it may hear no symbols for several rounds meanwhile.
+/// Whether this boat is gaining by a release. It may hear no symbols meanwhile: until the first have come this far, and on a
+/// channel for several rounds at a time.
 pub(crate) fn is_downloading(cx: &Context, interface: &Interface) -> bool {
-    (cx.lacks_chunks || is_busy(cx, interface))
-        && cx.gained_at.is_some_and(|at| cx.now - at < DOWNLOAD_STALL_TIMEOUT)
+    cx.gained.is_some_and(|(gain, at)| {
+        let expects_a_lull = gain == Gain::Manifest || interface.radio.kind == RadioKind::Channel;
+        (cx.lacks_chunks && expects_a_lull || is_busy(cx, interface)) && cx.now - at < DOWNLOAD_STALL_TIMEOUT
+    })
 }
 
 /// Whether reports must keep to the control slots. A schedule outlasts the symbols around a boat, by minutes in a deep fleet.

@@ -5,6 +5,7 @@ use crate::bench::{Bench, FLEET, publish};
 use bytes::Bytes;
 use driftnet_node::{wire::*, *};
 use driftnet_release::*;
+use driftnet_store::Lane;
 
 const OWN: BoatId = BoatId(1);
 const PARENT: BoatId = BoatId(900);
@@ -247,6 +248,20 @@ fn symbols_hold_routine_reports_only_while_the_boat_gains_by_the_release() {
     assert!(!line.carries(Priority::Soon, symbol) && line.carries(Priority::Urgent, symbol));
     line.pass(40, symbol);
     assert!(line.carries(Priority::Soon, symbol));
+}
+
+/// The boat has gained all of one release, and nobody has the bytes of the next.
+#[test]
+fn on_links_a_download_holds_routine_reports_only_until_its_symbols_stop() {
+    let mut line = Line::new(Radio { kind: RadioKind::Links, ..USUAL });
+    let second = publish(2, &FLEET.factory);
+    line.bench.hear(&second.records[0]);
+    line.bench.hear(&publish(3, &second).records[0]);
+    line.bench.work(&[Lane::Records]);
+    assert!(!line.carries(Priority::Soon, |_, _| {}), "the first symbols may be many hops away");
+    line.bench.deliver(&second);
+    line.pass(15, |_, _| {});
+    assert!(line.carries(Priority::Soon, |_, _| {}));
 }
 
 #[test]
