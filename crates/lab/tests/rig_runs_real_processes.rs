@@ -24,14 +24,15 @@ use tempfile::{NamedTempFile, TempDir};
 /// Only so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// Opens a list of events, which one of the two endings below closes.
+/// Opens a list of events, which one of the two endings below closes. Shore can take seconds over its first stage,
+/// so the faults do not wait for that.
 const FAULTS: &str = r#"
     event = [
         { at = "0s", do = "publish", version = 2, delta = "300kB" },
-        { after = "0s", do = "stage", version = 2, percent = 100 },
         { when = { version = 2, boats = "near", hold = 0.3 }, do = "kill", boats = "near" },
         { after = "0s", do = "pause", boats = "far" },
         { after = "500ms", do = "start", boats = "near" },
+        { after = "0s", do = "stage", version = 2, percent = 100 },
         { when = { version = 2, boats = "middle", hold = 1.0 }, do = "resume", boats = "far" },
 "#;
 
