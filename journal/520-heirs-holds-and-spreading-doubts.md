@@ -53,6 +53,10 @@ version in the second place's `HeldOn` would not do, because an old copy of that
 
 The end of a hold is saved up to two seconds late, and a boat can load and lose power in that time. So a hold with only four seconds left sends no boat back.
 
+At first only the daemon had this rule, so `guard` passed the newer version and `recover` linked it. `highest_start.rs` now has it for all three. We did not save
+the version in a file of its own for the commands to read, since an old copy would bring back that file too. `guard` leaves the rule to a running daemon that has chosen
+the version, which may know of an end that no disk would take.
+
 ## A doubt that spreads
 
 One doubt was one notification, and shore entered no new verdict while its kind stayed the same. So after one worse boat, a fall of the whole fleet told nobody. A doubt now has

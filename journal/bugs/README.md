@@ -610,7 +610,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | After `resolve-clone`, the twin clears the old name, and shore gives the all-clear while the other hull runs the version under a new one. Left: a stage that is not for all, and a new name without the label that was not enrolled during the alert | partly fixed | [520](../520-heirs-holds-and-spreading-doubts.md#the-heir-of-a-clone) |
 | 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
-| 26. Found since 0.3.0 | On a held boat whose old `data/` names a newer version, `guard` lets the detector start on it, and `recover` links it. Only the daemon goes by the version that the hold began on | open | [520](../520-heirs-holds-and-spreading-doubts.md#an-old-copy-moves-a-held-boat) |
+| 26. Found since 0.3.0 | On a held boat whose old `data/` names a newer version, `guard` lets the detector start on it, and `recover` links it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md#an-old-copy-moves-a-held-boat) |
 | 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold. Left: its clock stopped too, no boat had heard its order, and that had a length | partly fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | fixed | [521](../521-the-boats-around-a-fall.md) |
 | 26. Found since 0.3.0 | A command of 0.3.0 cannot read a status that has the alert `split`, or an entry about it, or that of a lone shore which awaits its boats after a start (from reading). Left: it shows `split` only in the audit log, and gives a restore as the reason for the wait | partly fixed | [411](../411-shores-meet-only-the-last-release.md) |

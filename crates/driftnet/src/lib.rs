@@ -20,7 +20,6 @@ pub use driftnet_control::{
 };
 pub use driftnet_daemon::{
     health_output::HealthOutput,
-    station::lease::remaining as hold_remaining,
     web::{Session, Snapshots, picture},
 };
 pub use driftnet_host::{
@@ -28,6 +27,7 @@ pub use driftnet_host::{
     config::Config,
     identity::Nameplate,
     keys::Key,
+    lease::remaining as hold_remaining,
     probe::{Listener, Probe, ProbeKey},
     process_group::Group,
     to_stderr, warn,

@@ -7,6 +7,7 @@
 //! | `config`, `last_config`, `overlay`, `quantities`, `backhaul` | Read and check a station's settings. |
 //! | `identity`, `keys`, `anchor` | Read and write keys, and what else says who a station is. |
 //! | `data`, `replica`, `unsaved`, `lock`, `owner`, `files`, `timed` | Open a station's two places, and write files that survive a power cut. |
+//! | `lease` | Read the holds that a boat has saved. |
 //! | `own_tracks`, `slots`, `kept_slots` | Find the releases of Driftnet's own program and config. |
 //! | `radio_socket`, `probe`, `sockets` | Open a radio, ask who hears it, and find the control socket. |
 
@@ -25,6 +26,7 @@ pub mod identity;
 pub mod kept_slots;
 pub mod keys;
 pub mod last_config;
+pub mod lease;
 pub mod lock;
 pub mod no_model;
 pub mod overlay;

@@ -54,5 +54,5 @@ pub use reports::HEARTBEAT;
 pub use retention::Retention;
 pub use saves::Urgency;
 pub use submissions::BundlePart;
-pub use track::{Activity, CrewsHold};
+pub use track::{Activity, CrewsHold, heed_saved_holds};
 pub use wire::{Frame, Keyring};

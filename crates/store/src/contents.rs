@@ -25,6 +25,9 @@ pub struct Contents {
     pub is_inherited: bool,
     /// The boat has no right to the track's models, though it may have to obey their rollbacks.
     pub only_relays: bool,
+    /// A hold began on this version, so [`Store::recover`](crate::Store::recover) and the checks of `current` allow no newer
+    /// one. The store cannot read holds, so the caller sets it.
+    pub highest_start: Option<Version>,
     /// `None` unless the store was [opened by a boat](crate::Store::open_as).
     pub service: Option<Settled>,
     /// With the amendments among `records`.
@@ -97,6 +100,7 @@ impl Contents {
             has_run: false,
             is_inherited: false,
             only_relays: false,
+            highest_start: None,
             service: None,
             trust,
             records: Vec::new(),
@@ -149,6 +153,11 @@ impl Contents {
         self.is_rolled_back(release) || self.summaries.iter().any(|summary| summary.forbids(release))
     }
 
+    /// Whether the detector may be started on this version before the daemon has chosen one.
+    pub(crate) fn may_start_on(&self, release: &Release) -> bool {
+        !self.must_not_run(release) && self.highest_start.is_none_or(|highest| release.version <= highest)
+    }
+
     /// The built versions that have loaded on this boat and are not rolled back, newest first. One that was passed
     /// over counts only once a newer one has loaded.
     pub fn fallbacks(&self) -> impl Iterator<Item = &Release> {
@@ -157,7 +166,7 @@ impl Contents {
             *mark == Mark::LeftDamaged || mark.has_loaded() && Some(release.version) <= newest
         };
         let loaded = self.marks.iter().rev().filter(counts).map(|(release, _)| release);
-        loaded.filter(|release| self.built.contains(release) && !self.must_not_run(release))
+        loaded.filter(|release| self.built.contains(release) && self.may_start_on(release))
     }
 }
 

@@ -21,8 +21,8 @@ impl Store {
         Ok(self.files(release, &self.index_or_rescan(release)?))
     }
 
-    /// Points `current` at the newest version that loaded here, is not rolled back, and verifies or can be repaired
-    /// from this disk. If that fails, `current` is removed, since the detector is about to load it.
+    /// Points `current` at the newest version that loaded here, is neither rolled back nor barred by a hold, and verifies
+    /// or can be repaired from this disk. If that fails, `current` is removed, since the detector is about to load it.
     ///
     /// A version that cannot be read is tried again for as long as `try_again` says, and passed over only then.
     pub fn recover(
@@ -74,7 +74,7 @@ impl Store {
         })
     }
 
-    /// The version that `current` leads to, if that is not rolled back and still verifies.
+    /// The version that `current` leads to, if that is neither rolled back nor barred by a hold, and still verifies.
     pub fn verify_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
         self.allowed_current(contents).filter(|current| self.verify(current).is_ok())
     }
@@ -92,7 +92,7 @@ impl Store {
         let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false));
         let is_own =
             |current: &Release| !contents.is_inherited || contents.fallbacks().any(|it| it == current);
-        current.filter(|current| !contents.must_not_run(current) && is_own(current) && !contents.only_relays)
+        current.filter(|current| contents.may_start_on(current) && is_own(current) && !contents.only_relays)
     }
 
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.

@@ -15,7 +15,7 @@ pub mod detector;
 mod detector_record;
 mod diagnosis;
 mod inbox;
-pub mod lease;
+mod lease;
 mod log;
 mod log_tail;
 mod memory;
@@ -271,7 +271,9 @@ fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> io::Result<()> {
 fn end_once_mounted(no_data: NoData, last: PathBuf, tracks: BTreeSet<TrackName>) -> io::Result<()> {
     let watch = move || {
         let named = no_data.wait_out();
-        let carry = move || tracks.into_iter().try_for_each(|track| lease::carry(&last, &named, track));
+        let carry = move || {
+            tracks.into_iter().try_for_each(|track| driftnet_host::lease::carry(&last, &named, track))
+        };
         if let Err(error) = timed::briefly(carry) {
             tracing::warn!(error = format!("{error:#}"), "any hold ends now");
         }

@@ -35,10 +35,6 @@ pub const DETECTOR_RECORD_REREAD: Duration = Duration::from_secs(1);
 /// How often to look whether a command that could not be killed has ended: within its time limit, and after that.
 pub const STRAGGLER_POLL: Duration = Duration::from_millis(500);
 pub const OVERDUE_STRAGGLER_POLL: Duration = Duration::from_secs(5);
-/// The longest hold by the crew. It outlasts any survey line, and a forgotten hold costs less than a day.
-pub const MAX_HOLD: Duration = Duration::from_secs(12 * 3600);
-/// The longest that a hold or a start waits for the second place's copy of a lease.
-pub const SECOND_PLACE_LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 // The control socket.
 

@@ -1,4 +1,4 @@
-//! Keeps a detector from starting on a `current` that is rolled back or corrupt, and could not be moved.
+//! Keeps a detector from starting on a `current` that is rolled back, corrupt or barred by a hold, and could not be moved.
 
 use std::{fs, sync::Arc};
 
@@ -8,7 +8,7 @@ use driftnet_host::{
     anchor,
     config::Config,
     data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
-    no_model,
+    lease, no_model,
     unsaved::Unsaved,
 };
 use driftnet_node::Status;
@@ -18,7 +18,7 @@ use serde_json::json;
 
 use super::{Format, timers};
 
-const REFUSAL: &str = "`current` is missing, rolled back or corrupt; `driftnet boat` starts the detector once it has a sound model";
+const REFUSAL: &str = "`current` is missing, rolled back or corrupt, or a hold bars it; `driftnet boat` starts the detector once it has a sound model";
 const LISTENING: &str =
     "`driftnet boat` has just started, and starts the detector once it has listened for missed rollbacks";
 
@@ -54,12 +54,17 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     remembered.is_unread = remembered.is_unread || leads_nowhere(&config.second);
     remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
-    let (store, contents) =
+    let (store, mut contents) =
         Store::open_as(anchor::this_boat(config), disk, Arc::new(Direct), None, remembered)
             .with_context(|| format!("cannot read {}", config.data.display()))?;
+    let vouched_for = daemon.and_then(|daemon| vouched_for(config, daemon));
+    // A daemon has heeded the holds in choosing its version, and may know of an end that no disk would take.
+    if vouched_for.is_none() {
+        lease::heed_holds(config, &mut contents);
+    }
     let of_track = of_track(&contents, config.track)?;
     // This command may change nothing. A daemon that runs the version clears its folder of anything unsigned.
-    let current = match daemon.and_then(|daemon| vouched_for(config, daemon)) {
+    let current = match vouched_for {
         Some(_) => store.verify_signed_files_of_current(of_track),
         None => store.verify_current(of_track),
     };

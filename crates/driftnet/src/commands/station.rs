@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_host::{
     data::{Data, SECOND_IS_UNREAD, of_track},
-    identity,
+    identity, lease,
     own_tracks::kind_of,
     warn,
 };
@@ -39,7 +39,8 @@ impl Doctor {
 /// One track that cannot be recovered keeps no other from it. Only that of `--track`, or the default one, fails the command.
 pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
     let config = station.config()?;
-    let data = Data::open_both(&config, timers::RECOVER_SECOND_PLACE_TIMEOUT)?;
+    let mut data = Data::open_both(&config, timers::RECOVER_SECOND_PLACE_TIMEOUT)?;
+    lease::heed_holds(&config, &mut data.contents);
     let is_unsure = data.contents.second_is_unread && !identity::roster_path(&config.identity).exists();
     let recover_track = |data: &Data, contents| {
         let release = recover_track(data, contents)?;

@@ -260,6 +260,55 @@ fn the_lease_alone_keeps_a_boat_on_the_fallback_that_it_was_held_on() {
     assert!(harbour.is_current("auk", 1));
 }
 
+/// Auk runs version 3, loses it, and is held on version 2. Then a copy of its data folder from before the loss comes back.
+fn an_old_data_folder_starts_no_newer_version(hold: &str) {
+    let mut harbour = Harbour::running(&["auk"]);
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+    }
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.copy("auk/data", "auk/old");
+    fs::remove_dir_all(harbour.path("auk/data/current").canonicalize().unwrap()).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data/chunks")).unwrap();
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+    // This keeps the boat from returning to version 3 until shore's hold has come.
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.start("shore");
+    harbour.ok(hold);
+    let is_shores = !hold.contains(AUK);
+    if is_shores {
+        harbour.ok(&format!("hold 0s {AUK}"));
+    }
+    harbour.wait_until("the second place has the hold", || {
+        let second = Remembered::read(&RealDisk::only_to_read(harbour.path("auk/second")));
+        let has_shores =
+            second.is_ok_and(|it| it.entries.iter().any(|entry| matches!(entry, Kept::Hold(..))));
+        let lease = |place: &str| fs::read(harbour.path(format!("auk/{place}/hold"))).ok();
+        has_shores == is_shores && lease("second") == lease("data")
+    });
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    fs::rename(harbour.path("auk/old"), harbour.path("auk/data")).unwrap();
+
+    assert!(harbour.is_current("auk", 3));
+    harbour.refused(&format!("guard {AUK}"), &["a hold bars it"]);
+    harbour.ok(&format!("recover {AUK}"));
+    assert!(harbour.is_current("auk", 2));
+    assert!(harbour.ok(&format!("guard {AUK}")).contains("version 2"));
+}
+
+#[test]
+fn guard_and_recover_keep_to_the_version_that_the_crews_hold_began_on() {
+    an_old_data_folder_starts_no_newer_version(&format!("hold 6h {AUK}"));
+}
+
+#[test]
+fn and_to_the_one_that_shores_began_on() {
+    an_old_data_folder_starts_no_newer_version("hold 6h auk --wait --config shore/driftnet.toml");
+}
+
 /// F8. The start is held up once its socket is open, so that the status is the first thing that the node is given.
 #[test]
 fn a_status_that_comes_before_the_first_step_tells_of_no_hold() {

@@ -62,14 +62,14 @@ impl HoldOrder {
 
 impl ShoreHold {
     /// Takes up what an earlier run saved in the data folder.
-    pub fn resume(now: Time, ledger: &Ledger, saved: &Reading<Bytes>) -> Self {
+    pub fn resume(now: Time, trust: &Trust, saved: &Reading<Bytes>) -> Self {
         let taken = match saved.clone().parse(|bytes| decode(&bytes)) {
             Reading::Found(copy) => TakenHold::resumed(now, copy, Some(copy.0)),
             Reading::Absent => return Self(None),
             Reading::Unknown(_) => {
                 let length_s = timers::UNREADABLE_HOLD.as_secs() as u32;
                 let hold = Hold { track: None, since: u32::MAX, length_s };
-                let order = HoldOrder { key: ledger.trust().keys().rollout, number: STAND_IN, hold };
+                let order = HoldOrder { key: trust.keys().rollout, number: STAND_IN, hold };
                 // A restart soon may yet read the file.
                 TakenHold { save_at: now + timers::UNREAD_TIMEOUT, ..TakenHold::new(now, order, length_s) }
             }
@@ -92,7 +92,7 @@ impl ShoreHold {
 
     /// Takes up what an earlier run saved in the second place. Returns whether that is the very order which this run has
     /// taken for a new one.
-    pub fn recall(&mut self, now: Time, ledger: &Ledger, saved: &Bytes) -> bool {
+    pub fn recall(&mut self, now: Time, trust: &Trust, saved: &Bytes) -> bool {
         let Some(copy) = decode(saved) else { return false };
         let copy = TakenHold::resumed(now, copy, None);
         if let Some(own) = self.0.as_mut().filter(|own| own.is_new && own.order == copy.order) {
@@ -101,7 +101,7 @@ impl ShoreHold {
             return true;
         }
         let rank = |TakenHold { order, ends_at, .. }: &TakenHold| {
-            let is_in_force = order.key == ledger.trust().keys().rollout;
+            let is_in_force = order.key == trust.keys().rollout;
             (order.number != STAND_IN, is_in_force, order.number, Reverse(*ends_at))
         };
         if self.0.as_deref().is_none_or(|own| rank(own) < rank(&copy)) {

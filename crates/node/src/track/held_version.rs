@@ -4,8 +4,8 @@
 use driftnet_base::Time;
 use driftnet_release::Version;
 
-use super::{Shared, Track};
-use crate::{ledger::Ledger, output::Outputs, timers::MIN_HOLD_SAVE_INTERVAL};
+use super::{CrewsHold, Shared, Track, highest_start::highest_start};
+use crate::{ledger::Ledger, output::Outputs};
 
 impl Track {
     /// Whoever begins a hold expects the version that runs, even if the other kind of hold would return to a newer one.
@@ -16,17 +16,14 @@ impl Track {
         self.shore_hold.forget_beginning();
     }
 
-    /// An old copy of either place may name loads that the boat had fallen past when its hold began. To go back to one is a
-    /// move forward. The launcher has already started the daemon's own versions.
+    /// The launcher has already started the daemon's own versions.
     fn start_no_higher_than_held(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger) {
-        // A hold that was saved with only moments left may have ended since, and the load may be the later of the two.
-        let is_held = self.activator.held_for(now) > 2 * MIN_HOLD_SAVE_INTERVAL;
-        if let Some(began_on) = self.hold_began_on(now)
-            && is_held
-            && !self.activator.has_begun()
+        let crews = CrewsHold { left: self.activator.crews_hold() - now, began_on: self.lease_began_on };
+        if !self.activator.has_begun()
             && !self.is_the_daemons_own
+            && let Some(highest) = highest_start(now, crews, &self.shore_hold)
         {
-            self.installed.pass_over_all_above(out, ledger, began_on);
+            self.installed.pass_over_all_above(out, ledger, highest);
         }
     }
 

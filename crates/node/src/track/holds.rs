@@ -11,7 +11,7 @@ use super::Track;
 use crate::{instructions::BoatsHold, ledger::Ledger};
 
 /// A hold of the crew's, as the driver saves it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CrewsHold {
     pub left: Duration,
     /// The version that ran when the latest hold began.
@@ -65,7 +65,7 @@ impl Track {
     pub fn recall_hold(&mut self, now: Time, boat: BoatId, ledger: &Ledger, entry: &Kept) {
         match entry {
             Kept::Hold(track, saved, of) if (*track, *of) == (self.name, boat) => {
-                if self.shore_hold.recall(now, ledger, saved)
+                if self.shore_hold.recall(now, ledger.trust(), saved)
                     && let Some(before) = self.before_shores_hold.take()
                 {
                     (self.hold_began_on, self.lease_began_on) = before;

@@ -6,6 +6,7 @@
 mod corruption;
 mod health;
 mod held_version;
+mod highest_start;
 mod holds;
 mod jobs;
 mod lost_list;
@@ -20,7 +21,7 @@ use driftnet_release::{Content, Record, Release, Stamp, TrackName, Version};
 use driftnet_store::{Contents, Mark};
 
 pub(crate) use self::versions::Demand;
-pub use self::{holds::CrewsHold, status::Activity};
+pub use self::{highest_start::heed_saved_holds, holds::CrewsHold, status::Activity};
 use crate::{
     air::{Interface, Interfaces},
     chunks::ChunkTable,
@@ -128,7 +129,7 @@ impl Track {
             builder: Builder::new(now, &interface.radio, &contents.loose_blocks),
             search: Search::default(),
             activator,
-            shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
+            shore_hold: ShoreHold::resume(now, ledger.trust(), &contents.hold),
             shores_hold_is_beginning: false,
             hold_began_on: None,
             lease_began_on: None,

@@ -198,7 +198,7 @@ impl Server {
 
     fn hold(&self, stream: &UnixStream, track: TrackName, length: Duration) -> Result<Reply> {
         ensure!(
-            length <= timers::MAX_HOLD,
+            length <= driftnet_host::lease::MAX_HOLD,
             "a hold lasts 12 hours at most; take a shorter one, and renew it"
         );
         let leases = self.leases.lock().expect("a panic ends the daemon");

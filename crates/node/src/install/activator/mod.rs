@@ -178,6 +178,10 @@ impl Activator {
         std::mem::replace(&mut self.waits.held_until, until)
     }
 
+    pub fn crews_hold(&self) -> Time {
+        self.waits.held_until
+    }
+
     pub fn set_shores_hold(&mut self, until: Time) {
         self.waits.held_by_shore_until = until;
     }
