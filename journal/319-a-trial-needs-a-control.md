@@ -19,3 +19,14 @@ note, so a neighbour that has sailed away costs one trial of three.
 | **One boat behind has that list** | Chosen. Every hello already names its sender's list, and a rollback travels as a list does. |
 
 Only the last was built.
+
+## Several radios
+
+One boat behind on radio 2 passed a config that had broken radio 1, and so cut off a boat that had no other.
+
+| Evidence | Why, or why not |
+|---|---|
+| A boat behind is heard on each radio | No release could then remove a radio, even one that no boat needs. And a boat that is heard on radio 1 may have got the list by radio 2. |
+| **One boat of each group that is heard by the same radios has the list** | Chosen. A group is not asked if it has all the radios of another, so a fleet that is fitted alike has one group, as before. |
+
+A group can be a single boat, so a partly fitted fleet loses a trial to a boat that sails away more often than other fleets do.

@@ -643,7 +643,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | `publish` runs a program's strings together, takes them for a key, and refuses Driftnet's own program | fixed |  |
 | 26. Found since 0.3.0 | A further radio can slow a delivery, by a tenth as a rule and once by two thirds, if it is short, lossy or on few boats. Pairs of boats then carry up to 2.6 copies, and one fleet in 30 carried 2.04 on two equal radios | open | [601](../601-stripes.md) |
 | 26. Found since 0.3.0 | Reports take the radio with the fewest hops however slow it is, which delays a recall by a minute or two | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
-| 26. Found since 0.3.0 | A config release that breaks radio 1 passes its trial on radio 2, and cuts off a boat behind that has only radio 1 | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
+| 26. Found since 0.3.0 | A config release that breaks radio 1 passes its trial on radio 2, and cuts off a boat behind that has only radio 1 | fixed | [319](../319-a-trial-needs-a-control.md#several-radios) |
 | 26. Found since 0.3.0 | A config release changes a further radio's kind. Left: a radio that only an earlier release added | partly fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |
 | 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | open | [591](../591-the-kernel-keeps-the-deadline.md) |

@@ -1,6 +1,9 @@
 //! What a daemon needs of its node in order to hand the boat over to another daemon, or to take it over from one.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use driftnet_base::UNREACHABLE;
 use driftnet_release::{BoatId, TrackName, Version};
@@ -17,19 +20,30 @@ impl Node {
 
     /// The neighbours that may reach shore only through this boat. A gateway that has none names every neighbour that has a
     /// way to shore, since an answer over its uplink says nothing of its radio.
-    pub fn dependants(&self) -> Vec<BoatId> {
+    ///
+    /// They are grouped by the radios that hear them, since to reach one group says nothing of another's radios. A group is
+    /// left out if it has all the radios of another, and more.
+    pub fn dependants(&self) -> Vec<Vec<BoatId>> {
         let from = |least| {
-            let in_contact =
-                self.interfaces.neighbours().filter(|(_, it)| (least..UNREACHABLE).contains(&it.hops));
-            Vec::from_iter(in_contact.map(|(boat, _)| boat))
+            let mut groups = BTreeMap::<BTreeSet<_>, Vec<_>>::new();
+            for (boat, _) in
+                self.interfaces.neighbours().filter(|(_, it)| (least..UNREACHABLE).contains(&it.hops))
+            {
+                let hearing = self.interfaces.iter().filter(|it| it.neighbours.contains(boat));
+                groups.entry(hearing.map(|it| it.number).collect()).or_default().push(boat);
+            }
+            groups
         };
         let behind = from(self.interfaces.homeward().neighbours.hops() + 1);
-        if behind.is_empty() && self.router.relay.is_home { from(0) } else { behind }
+        let groups = if behind.is_empty() && self.router.relay.is_home { from(0) } else { behind };
+        let is_implied = |radios| groups.keys().any(|other| other != radios && other.is_subset(radios));
+        groups.iter().filter(|(radios, _)| !is_implied(radios)).map(|(_, boats)| boats.clone()).collect()
     }
 
-    /// Begins to wait until one of these neighbours is heard to hold the latest list that this boat has from shore.
-    pub fn await_any_of(&mut self, neighbours: Vec<BoatId>) {
-        self.router.awaited = neighbours;
+    /// Begins to wait until a neighbour of each group is heard to hold the latest list that this boat has from shore.
+    pub fn await_one_of_each(&mut self, mut groups: Vec<Vec<BoatId>>) {
+        groups.retain(|group| !group.is_empty());
+        self.router.awaited = groups;
     }
 
     pub fn awaits_a_neighbour(&self) -> bool {

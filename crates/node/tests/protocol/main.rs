@@ -40,6 +40,7 @@ mod a_search_for_a_model_is_bounded;
 mod a_start_among_witnesses_is_short;
 mod a_step_back_is_kept_to;
 mod a_thiefs_records_cost_bounded_work;
+mod a_trial_asks_for_each_radio_that_a_boat_needs;
 mod a_version_is_blamed_only_for_its_own_faults;
 mod a_version_is_tried_again;
 mod a_voucher_counts_only_with_its_senders_proof;

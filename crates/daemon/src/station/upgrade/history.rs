@@ -38,8 +38,22 @@ struct Saved {
 /// What the daemon before a trial was doing, which the one on trial must do too.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Control {
-    pub dependants: Vec<BoatId>,
+    /// The first of the node's groups, which on one radio is the only one.
+    dependants: Vec<BoatId>,
+    #[serde(default)]
+    further_dependants: Vec<Vec<BoatId>>,
     pub metrics: Metrics,
+}
+
+impl Control {
+    pub fn new(mut dependants: Vec<Vec<BoatId>>, metrics: Metrics) -> Self {
+        let further_dependants = dependants.split_off(dependants.len().min(1));
+        Self { dependants: dependants.concat(), further_dependants, metrics }
+    }
+
+    pub fn dependants(&self) -> Vec<Vec<BoatId>> {
+        [&self.dependants].into_iter().chain(&self.further_dependants).cloned().collect()
+    }
 }
 
 impl TrialHistory {

@@ -111,8 +111,8 @@ impl Upgrader {
             start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
         let control = history.as_mut().and_then(TrialHistory::take_control);
-        let Control { dependants, metrics } =
-            control.filter(|_| briefing.launch.trial.is_some()).unwrap_or_default();
+        let control = control.filter(|_| briefing.launch.trial.is_some()).unwrap_or_default();
+        let (dependants, metrics) = (control.dependants(), control.metrics);
         let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, dependants));
         let charter = contents.trust.bytes().clone();
         Ok(Self {
@@ -408,7 +408,7 @@ impl Upgrader {
         // A trial that follows a look back drops what that left out.
         let mut kept = briefing.slots.kept.clone();
         kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
-        let control = Control { dependants: node.dependants(), metrics: self.detectors.watched(node) };
+        let control = Control::new(node.dependants(), self.detectors.watched(node));
         history.note_trial(slot, &kept, self.detectors.all_run(node), control);
     }
 

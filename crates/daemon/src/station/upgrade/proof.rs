@@ -1,5 +1,5 @@
 //! How a daemon on trial proves its slot: by a fresh signed answer from shore, with every detector running. If other boats
-//! depended on this one, it must also hear from one of them that shore's word still reaches it.
+//! depended on this one, it must also hear that shore's word still reaches them, on each radio that some of them need.
 
 use driftnet_host::own_tracks::track_of;
 use driftnet_launcher::protocol::{ToLauncher, Trial};
@@ -25,12 +25,12 @@ pub struct SlotProof {
     hops: Option<u8>,
     is_answered: bool,
     /// `None` once the node is waiting for them.
-    dependants: Option<Vec<BoatId>>,
+    dependants: Option<Vec<Vec<BoatId>>>,
     last_said: Option<ToLauncher>,
 }
 
 impl SlotProof {
-    pub fn new(trial: &Trial, dependants: Vec<BoatId>) -> Self {
+    pub fn new(trial: &Trial, dependants: Vec<Vec<BoatId>>) -> Self {
         let (track, is_a_return) = (track_of(trial.slot.kind), trial.contact_s == Trial::NO_CONTACT);
         Self {
             track,
@@ -49,7 +49,7 @@ impl SlotProof {
         node.ask_shore(self.track, !self.is_answered);
         // The list with the answer was signed during this trial, so no neighbour has it from before.
         if let Some(dependants) = self.dependants.take_if(|_| self.is_answered) {
-            node.await_any_of(dependants);
+            node.await_one_of_each(dependants);
         }
         if std::mem::replace(&mut self.hops, node.hops_to_shore()) != self.hops {
             // The boats behind this one may be on trial too, and have lost their way to shore with its restart.
