@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use crate::config;
@@ -31,6 +32,14 @@ pub fn bind(radio: &config::Radio, address: SocketAddrV4) -> Result<UdpSocket> {
         join(&socket, group).with_context(|| format!("cannot join {group}; set `interface`"))?;
     }
     Ok(socket.into())
+}
+
+/// Whether this computer lacks the radio's interface, or the address that the radio is to listen on.
+pub fn is_absent(radio: &config::Radio) -> bool {
+    bind(radio, SocketAddrV4::new(*radio.bind.ip(), 0)).is_err_and(|error| {
+        let lacks = if radio.interface.is_some() { Errno::NODEV } else { Errno::ADDRNOTAVAIL };
+        error.downcast_ref().and_then(Errno::from_io_error) == Some(lacks)
+    })
 }
 
 /// Linux gives no broadcast or multicast to a socket that is bound to one address. Where frames come that way, the

@@ -24,7 +24,7 @@ use driftnet_host::{
     lock::Taken,
     overlay::Overlay,
     own_tracks,
-    radio_socket::{listening_address, reaches_many},
+    radio_socket::{is_absent, listening_address, reaches_many},
 };
 use driftnet_node::{Ledger, Ledgers, Radio, RadioNumber, Retention};
 use driftnet_release::{BoatId, Direct, Index, TrackName, printable, role};
@@ -127,6 +127,10 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
 fn examine_radios(config: &Config, own: BoatId, findings: &mut Findings) {
     let mut working = BTreeMap::new();
     findings.for_each_radio(config, |number, radio, findings| {
+        if number != RadioNumber::FIRST && is_absent(radio) {
+            let detail = "this computer lacks it, so the station carries on without it; if it is fitted, check `interface` and `bind`";
+            return findings.add("radio", Grade::Warning, detail);
+        }
         let examined = radio::examine(radio, &config.identity, own, findings);
         working.extend(findings.need("radio", examined).flatten().map(|trial| (number, trial)));
     });

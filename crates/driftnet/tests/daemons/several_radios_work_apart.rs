@@ -179,3 +179,15 @@ fn the_last_config_that_worked_has_every_radio() {
     harbour.start_all();
     wait_for_neighbours(&harbour, "shore", [0, 1]);
 }
+
+#[test]
+fn doctor_passes_a_boat_that_lacks_a_further_radio_and_not_one_that_lacks_the_first() {
+    let harbour = Harbour::new(&["ada"]);
+    let (bind, shore) = (address(&harbour, "ada", 2), address(&harbour, "shore", 2));
+    let second = format!("kind = 'links'\nrate = '8Mbps'\nbind = '{bind}'\nneighbours = ['{shore}']");
+    harbour.configure("ada", &format!("[radios.2]\n{second}\ninterface = 'absent0'"));
+    let said = harbour.ok("doctor --config ada/driftnet.toml");
+    assert!(said.contains("radio 2: this computer lacks it"), "{said}");
+    fit(&harbour, "ada", [&["shore"], &["shore"]], "interface = 'absent0'");
+    harbour.refused("doctor --config ada/driftnet.toml", &["not fit for sea"]);
+}
