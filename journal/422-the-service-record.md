@@ -14,6 +14,7 @@ decision is a pure function, and the node keeps the record, so the simulator run
 | A boat that is enrolled again disowns its detector. | A foreign record gives duties and no rights. A rollback on its tracks runs `stop` at once and removes `current`, and nothing loads. Until `stop` has succeeded, the boat does not tell shore that it only relays. |
 | The upgrade sends every boat to the factory model. | A folder with the boat's number is its own. One with no name is adopted, unless the second place has the boat's record. |
 | A full disk takes the first record in the second place only, which then disowns the data folder. | The first record goes to the data folder first. |
+| Both disks are full, so a sister's record stays, and each start wipes the marks of the boat's own loads. | The log takes the boat's record once, when every correction is on the disk. It counts until her record or her memo changes, so a folder that goes back to her is hers again. Removing her files would not do, since the boat's old record in the second place disowns a folder with no name. |
 | The packaged program reads and writes the old files. | They are all still written, and are corrected in place in a foreign folder. What that program does under the boat's number stands. |
 | The second place answers late. | The higher serial number wins. Its loads count as versions that the boat has fallen past, so a hold still applies. An order that the boat took for a new hold gets back the version that it began on. |
 | The boat's key is damaged, so its own record looks foreign. | A key counts only if the licence names it. Otherwise the number decides. |

@@ -614,7 +614,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold. Left: its clock stopped too, no boat had heard its order, and that had a length | partly fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | A sick release that is begun ten seconds after a rollback has no baseline, and is widened before it is recalled | fixed | [521](../521-the-boats-around-a-fall.md) |
 | 26. Found since 0.3.0 | A command of 0.3.0 cannot read a status that has the alert `split`, or an entry about it, or that of a lone shore which awaits its boats after a start (from reading). Left: it shows `split` only in the audit log, and gives a restore as the reason for the wait | partly fixed | [411](../411-shores-meet-only-the-last-release.md) |
-| 26. Found since 0.3.0 | With a sister's `data/` and both disks full, a boat cannot save its record, and a restart forgets its loads (swarm seed 3956000038) | open | [422](../422-the-service-record.md) |
+| 26. Found since 0.3.0 | With a sister's `data/` and both disks full, a boat cannot save its record, and a restart forgets its loads (swarm seed 3956000038) | fixed | [422](../422-the-service-record.md) |
 | 26. Found since 0.3.0 | Once a doubt names one worse boat, a fall of the whole fleet sends no further notification (from reading) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | `recover --track` links version 1 on an unlabelled boat that has a sister's folder | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | A clone that is resolved at once can stay in another track's alerts (seen once) | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |

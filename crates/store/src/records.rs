@@ -55,6 +55,17 @@ enum Entry {
     Proof(Bytes),
     /// Like `Offered`, for a track other than the default one.
     TrackOffered(TrackName, Offered),
+    /// The highest serial number wins.
+    Adopted(Adoption),
+}
+
+/// A boat has taken over another's folder, and corrected its marks. A full disk takes this, though it takes no service record.
+#[derive(Clone, Serialize, Deserialize)]
+struct Adoption {
+    serial: u64,
+    /// The hash of the files that name the other boat. The entry counts only until one of them changes.
+    of_files: Hash,
+    service_record: Bytes,
 }
 
 /// The versions that the detector may have, besides those that are marked `Loaded`. A mark could not tell: it is the same
@@ -70,6 +81,7 @@ pub(crate) struct Records {
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     pub offers: Offers,
     bars: Bars,
+    adoption: Option<Adoption>,
     tracks: BTreeMap<TrackName, TrackState>,
 }
 
@@ -134,7 +146,7 @@ impl Records {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
         let (mut checkpoints, mut summaries) = (Vec::new(), BTreeSet::new());
-        let mut tracks = BTreeMap::<_, TrackState>::new();
+        let (mut tracks, mut adoptions) = (BTreeMap::<_, TrackState>::new(), Vec::new());
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
@@ -145,6 +157,7 @@ impl Records {
                 }
                 Entry::Offered(it) => tracks.entry(TrackName::DEFAULT).or_default().take_if_newer(it),
                 Entry::TrackOffered(track, it) => tracks.entry(track).or_default().take_if_newer(it),
+                Entry::Adopted(it) => adoptions.push(it),
                 Entry::Retired | Entry::Mark { serial: bars::SERIAL, .. } => {}
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
@@ -177,7 +190,8 @@ impl Records {
         let summaries: Vec<_> =
             summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
         let offers = Offers::default();
-        let mut log = Self { log, marks, offers, tracks, bars: Bars::default() };
+        let adoption = adoptions.into_iter().max_by_key(|it| it.serial);
+        let mut log = Self { log, marks, offers, tracks, bars: Bars::default(), adoption };
         log.list_offers();
         log.note_releases(&records);
         summaries.iter().for_each(|summary| log.bars.note_proof(summary.signed()));
@@ -263,6 +277,7 @@ impl Records {
             }
             Ok(Entry::Checkpoint { release, .. }) => !gone.contains(&release),
             Ok(Entry::Retired) => true,
+            Ok(Entry::Adopted(it)) => self.adoption.as_ref().is_none_or(|last| it.serial >= last.serial),
             Ok(Entry::Offered(it)) => it.serial == self.tracks[&TrackName::DEFAULT].offered.serial,
             Ok(Entry::TrackOffered(track, it)) => {
                 self.tracks.get(&track).is_none_or(|own| it.serial == own.offered.serial)
@@ -307,11 +322,24 @@ impl Records {
 
     /// For a mark that the boat's service record overrules. It tells of no load in this run, so the detector may still have
     /// all that it might before. The mark counts even if the disk refuses it.
-    pub fn correct_mark(&mut self, release: &Release, mark: Mark) {
+    pub fn correct_mark(&mut self, release: &Release, mark: Mark) -> io::Result<()> {
         if !mark.has_loaded() && self.has_loaded(release.id()) {
             or_later(self.offer(release));
         }
-        or_later(self.set_mark(release.id(), Some(mark)));
+        self.set_mark(release.id(), Some(mark))
+    }
+
+    /// The service record of the boat that took the folder over while it had these files.
+    pub fn adopter(&self, of_files: Hash) -> Option<&Bytes> {
+        self.adoption.as_ref().filter(|it| it.of_files == of_files).map(|it| &it.service_record)
+    }
+
+    pub fn save_adoption(&mut self, of_files: Hash, service_record: Bytes) -> io::Result<()> {
+        let serial = self.adoption.as_ref().map_or(0, |it| it.serial.saturating_add(1));
+        let adoption = Adoption { serial, of_files, service_record };
+        self.append([Entry::Adopted(adoption.clone())].into_iter())?;
+        self.adoption = Some(adoption);
+        Ok(())
     }
 
     /// Call when the version is removed.

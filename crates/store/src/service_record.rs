@@ -79,6 +79,8 @@ pub(crate) struct Copies {
     pub in_second: Vec<ServiceRecord>,
     /// The boat whose daemon was the last to save a memo in the data folder.
     pub last_writer: Option<BoatId>,
+    /// The record of a boat that has taken the folder over since, and has had no room to replace either of those files.
+    pub adopter: Option<ServiceRecord>,
 }
 
 /// How far a boat may believe its data folder.
@@ -105,13 +107,15 @@ impl Copies {
     /// `blank` is the record of this boat, if it had done nothing.
     pub fn settle(self, blank: ServiceRecord) -> (Folder, Settled) {
         let is_own = |record: &&ServiceRecord| record.has_the_owner_of(&blank);
-        let in_data = match &self.in_data {
+        let in_file = match &self.in_data {
             Reading::Found(record) => Some(record),
             Reading::Absent | Reading::Unknown(_) => None,
         };
+        let in_data = self.adopter.as_ref().or(in_file);
+        let last_writer = self.last_writer.filter(|_| self.adopter.is_none());
         let own_in_data = in_data.filter(is_own);
         let own_in_second = self.in_second.iter().filter(is_own).max_by_key(|it| it.serial);
-        let is_own_folder = match (self.last_writer, in_data) {
+        let is_own_folder = match (last_writer, in_data) {
             (Some(writer), _) if writer != blank.owner.boat => false,
             (_, Some(record)) if record.owner.boat == blank.owner.boat => own_in_data.is_some(),
             // An earlier release has taken the folder over, or was the only one to use it.
@@ -135,7 +139,7 @@ impl Copies {
                 .filter(|it| !is_own(it))
                 .for_each(|it| record.take_duties_of(it));
         }
-        (folder, Settled { record, was_found: latest.is_some(), in_data: in_data.cloned() })
+        (folder, Settled { record, was_found: latest.is_some(), in_data: in_file.cloned() })
     }
 }
 
@@ -173,8 +177,12 @@ mod tests {
         in_second: Option<ServiceRecord>,
         writer: Option<u16>,
     ) -> (Folder, Settled) {
-        let copies =
-            Copies { in_data, in_second: in_second.into_iter().collect(), last_writer: writer.map(BoatId) };
+        let copies = Copies {
+            in_data,
+            in_second: in_second.into_iter().collect(),
+            last_writer: writer.map(BoatId),
+            adopter: None,
+        };
         copies.settle(ServiceRecord { tracks: BTreeMap::new(), ..own(0) })
     }
 
@@ -208,6 +216,17 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_is_its_adopters_whichever_boat_its_files_name() {
+        for (in_files, adopter, folder) in [(2, 1, Own), (1, 2, Foreign)] {
+            let (in_file, last_writer) = (record(in_files, in_files as u8, 5), Some(BoatId(in_files)));
+            let adopter = Some(record(adopter, adopter as u8, 5));
+            let copies = Copies { in_data: Found(in_file.clone()), in_second: vec![], last_writer, adopter };
+            let (found, settled) = copies.settle(own(0));
+            assert_eq!((found, settled.in_data), (folder, Some(in_file)));
+        }
+    }
+
+    #[test]
     fn a_foreign_record_in_either_place_gives_duties_and_no_rights() {
         let duty = Service { is_inherited: true, ..Service::default() };
         for (in_data, in_second) in [(Found(record(2, 2, 9)), None), (Absent, Some(record(2, 2, 9)))] {
@@ -219,7 +238,8 @@ mod tests {
     fn a_boat_whose_key_is_damaged_keeps_its_record() {
         let blank = ServiceRecord::new(FleetId(Hash([1; 32])), Identity { boat: BoatId(1), key: None });
         let (folder, settled) =
-            Copies { in_data: Found(own(5)), in_second: vec![], last_writer: None }.settle(blank);
+            Copies { in_data: Found(own(5)), in_second: vec![], last_writer: None, adopter: None }
+                .settle(blank);
         assert_eq!((folder, settled.record), (Own, own(5)));
     }
 

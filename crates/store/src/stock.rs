@@ -24,6 +24,8 @@ pub(crate) struct Stock<'a> {
     pub holds: Vec<Kept>,
     /// The boat that opens the store, with what its service record says.
     pub boat: Option<(BoatId, (Folder, Settled))>,
+    /// Whether the disk has taken all that the service record has corrected so far.
+    pub is_corrected: bool,
 }
 
 impl Stock<'_> {
@@ -63,15 +65,25 @@ impl Stock<'_> {
         contents
     }
 
+    /// Call once every track has been taken.
+    pub fn finish(self) -> Option<Settled> {
+        let (_, (folder, settled)) = self.boat?;
+        if folder == Folder::Foreign && self.is_corrected {
+            self.store.note_adoption(&settled.record);
+        }
+        Some(settled)
+    }
+
     fn apply_service_record(&mut self, contents: &mut Contents) {
         let Some((boat, (folder, Settled { record, .. }))) = &mut self.boat else { return };
         let track = contents.factory.track();
         let service = record.tracks.entry(track).or_default();
         let releases = self.releases.iter().filter(|release| release.track() == track);
         let is_built = |release| self.folders.contains(&paths::name(release));
-        self.store.correct_marks(*folder, service, releases.map(|it| (it, is_built(it))));
+        self.is_corrected &=
+            self.store.correct_marks(*folder, service, releases.map(|it| (it, is_built(it))));
         if *folder == Folder::Foreign {
-            self.store.disown_files(contents);
+            self.is_corrected &= self.store.disown_files(contents);
         }
         (contents.has_run, contents.is_inherited) = (service.has_run, service.is_inherited);
         contents.only_relays = !service.has_run && !contents.trust.is_run_by(track, *boat);

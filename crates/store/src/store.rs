@@ -120,7 +120,8 @@ impl Store {
         };
         let (holds, from_second) = (holds_in_second.clone(), &from_second);
         let boat = identity.map(|it| (it.boat, store.settle(it, &trust, &holds)));
-        let mut stock = Stock { store: &store, releases, chunks, folders, from_second, holds, boat };
+        let mut stock =
+            Stock { store: &store, releases, chunks, folders, from_second, holds, boat, is_corrected: true };
         let of_track = |factory: &Release| {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {
@@ -144,7 +145,7 @@ impl Store {
             shores_checkpoint,
             ..Contents::empty(trust, factory)
         });
-        contents.service = stock.boat.map(|(_, (_, settled))| settled);
+        contents.service = stock.finish();
         Ok((store, contents))
     }
 

@@ -56,6 +56,25 @@ fn a_sisters_folder_brings_neither_her_track_nor_her_refusals() {
     }
 }
 
+#[test]
+fn a_boat_with_no_room_for_its_record_remembers_what_it_loads_in_a_sisters_folder() {
+    let events = [
+        at(0, "cut", "boats = 'boat12'"),
+        release("at = '1s'", 2, ""),
+        at(200, "fill-disk", "boats = 'boat12'"),
+        at(201, "copy-data", "boats = 'boat12'\nfrom = 'boat11'"),
+        at(202, "heal", ""),
+        at(400, "power-cut", "boats = 'boat12'"),
+        at(401, "start", "boats = 'boat12'"),
+        at(500, "free-disk", "boats = 'boat12'"),
+    ];
+    for radio in RADIOS {
+        let run = Run::passing(radio, &events, "running = 2");
+        assert!((201.0..400.0).contains(&runs(&run, "boat12", 2)[0]));
+        assert!(runs(&run, "boat12", 1).iter().all(|&t| t < 400.0), "it fell to the factory model");
+    }
+}
+
 /// The clone has sailed off, and shore has been restarted, before the rollback.
 fn with_a_clone(radio: &str) -> Run {
     let events = [
