@@ -35,7 +35,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | **Several shores and tracks** | [who is a shore](162-who-is-a-shore.md) · [the shared log](163-the-shared-log.md) · [the backhaul](164-seeding-and-reports-on-the-backhaul.md) · [tracks and labels](170-tracks-and-labels.md) · [tracks in the lab](171-tracks-in-the-lab.md) · [what tracks cost](216-what-tracks-cost.md) |
 | **Upgrades at sea** | [the launcher](213-the-launcher.md) · [a good upgrade in a deep fleet](214-a-good-upgrade-in-a-deep-fleet.md) · [looking back](215-looking-back.md) |
 | **The API, keys and holds** | [two ways into one server](218-two-ways-into-one-server.md) · [a token names its shore](219-a-token-names-its-shore.md) · [lost answers](220-tokens-and-lost-answers-among-shores.md) · [publishing from elsewhere](221-publishing-from-elsewhere.md) · [outside keys](222-keys-outside-driftnet.md) · [a slow signer](223-shore-and-its-signer.md) · [holds and logs](224-holds-and-logs-from-shore.md) · [a hold beside a stage](225-a-hold-and-a-stage-arrive-together.md) |
-| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [mending it](75-mending-the-verdict.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) · [why a short soak is slow](110-why-a-short-soak-is-slow.md) · [reports beside a download](111-reports-beside-a-download.md) · [a sickness of some boats](178-a-sickness-of-some-boats.md) · [groups that were not neighbours](180-groups-that-were-not-neighbours.md) · [health on shore's beat](228-health-on-shores-beat.md) · [canaries that die unseen](229-canaries-that-die-unseen.md) · [two hasty verdicts](232-two-hasty-verdicts.md) |
+| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [mending it](75-mending-the-verdict.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) · [why a short soak is slow](110-why-a-short-soak-is-slow.md) · [reports beside a download](111-reports-beside-a-download.md) · [a sickness of some boats](178-a-sickness-of-some-boats.md) · [groups that were not neighbours](180-groups-that-were-not-neighbours.md) · [health on shore's beat](228-health-on-shores-beat.md) · [canaries that die unseen](229-canaries-that-die-unseen.md) · [two hasty verdicts](232-two-hasty-verdicts.md) · [one boat among held ones](620-one-boat-among-held-ones.md) |
 | **A boat's health** | [reporting measurements](76-a-boat-reports-measurements.md) · [stepping back](77-stepping-back.md) · [reading what `health` prints](78-reading-what-health-prints.md) |
 | **Shore's state** | [notes that name their fields](84-notes-that-name-their-fields.md) · [an ordered log](85-state-from-an-ordered-log.md) · [a stage that a pause can overtake](86-a-stage-that-a-pause-can-overtake.md) |
 | **Stored data** | [a track apart from its node](88-a-track-apart-from-its-node.md) · [old data always opens](89-old-data-always-opens.md) · [one type for both places](90-one-type-for-both-places.md) · [a boat starts with what it has](91-a-boat-starts-with-what-it-has.md) · [untangling activation](227-untangling-activation.md) |

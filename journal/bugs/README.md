@@ -648,7 +648,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |
 | 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | open | [591](../591-the-kernel-keeps-the-deadline.md) |
 | 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | open | [570](../570-room-for-other-traffic.md) |
-| 26. Found since 0.3.0 | In swarm seed 3956000425, under a cap, no boat ends on the last version (not traced) | open |  |
+| 26. Found since 0.3.0 | While every other staged boat is on hold, one captured boat recalls a good release (swarm seed 3956000425) | fixed | [620](../620-one-boat-among-held-ones.md) |
 | 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | Gates go on holding other traffic for 80 s after a delivery has ended | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | A short queue on links stalls a delivery whose round trip takes minutes | fixed | [561](../561-a-short-queue-on-links.md#a-very-distant-link) |

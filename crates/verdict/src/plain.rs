@@ -229,7 +229,8 @@ impl<'a> Standings<'a> {
         let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
         let mut others = [self.others.clone(), boats(&waiting)].concat();
         others.retain(&is_on_time);
-        let most = (self.present().count() / 2 + 1).max(self.staged.len().min(2));
+        // One boat may be captured, so it decides only a stage that has no other, even on hold.
+        let most = (self.present().count() / 2 + 1).max((self.staged.len() + self.on_hold).min(2));
         let mut sides = Vec::new();
         let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
         if others.is_empty() && !self.others.is_empty() {

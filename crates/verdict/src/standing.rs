@@ -23,6 +23,8 @@ pub struct Standings<'a> {
     pub moved_on: usize,
     /// How many of those may have soaked this one well first.
     pub left_well: usize,
+    /// How many staged boats are on `hold`.
+    pub on_hold: usize,
     subjects: Vec<Subject<'a>>,
 }
 
@@ -55,8 +57,16 @@ impl<'a> Standings<'a> {
         };
         let (unknown, moved_on) = (staged_on(Runs::Unknown).collect(), staged_on(Runs::Newer).count());
         let left_well = staged_on(Runs::Newer).filter(|boat| scene.left_after_a_good_soak(boat)).count();
-        let mut standings =
-            Self { scene, staged: Vec::new(), others: Vec::new(), unknown, moved_on, left_well, subjects };
+        let mut standings = Self {
+            scene,
+            staged: Vec::new(),
+            others: Vec::new(),
+            unknown,
+            moved_on,
+            left_well,
+            on_hold: staged_on(Runs::Held).count(),
+            subjects,
+        };
         let has_lost_some = |boat: &&Boat| boat.measurements.is_some_and(|it| !it.lost.is_empty());
         let witnesses: Vec<_> = scene.boats().filter(has_lost_some).collect();
 

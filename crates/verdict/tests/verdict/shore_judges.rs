@@ -115,6 +115,19 @@ fn a_boat_on_hold_is_no_evidence_and_raises_no_alert() {
 }
 
 #[test]
+fn one_boat_only_raises_an_alert_while_the_rest_of_its_stage_is_on_hold_and_two_recall() {
+    for free in [1, 2] {
+        let mut fleet = Fleet::new(8);
+        fleet.stage(8, &[], Style::ByHand);
+        fleet.boats[free..].iter_mut().for_each(|it| it.runs = Runs::Held);
+        fleet.sail(700, sick(0.0));
+        let finding = fleet.finding();
+        assert_eq!(fleet.recall().is_some(), free == 2, "{finding:?}");
+        assert!(free == 2 || finding.alert.is_some() && finding.verdict != Verdict::Promote, "{finding:?}");
+    }
+}
+
+#[test]
 fn a_relay_that_hides_the_other_boats_in_a_storm_recalls_nothing() {
     for (boats, size) in [(900, 27), (12, 3)] {
         let mut fleet = staged(boats, size);
