@@ -31,17 +31,17 @@ while the other hull ran the version out of range. The same held with the label,
 | Option | Why it was or was not taken |
 |---|---|
 | Wait for every boat that was enrolled after the alert | It misses a hull that gets an identity which was enrolled earlier, such as the one that it should have had. It also never ends. |
-| Wait for every boat of the fleet | A relay speaks only after the rollback of a stage for all, so after a canary's no all-clear would ever come. |
-| **Wait for every boat that will speak, and for those enrolled while the alert stood** | Taken, only for versions that the cloned name could get and that existed at `resolve-clone`. |
+| Wait for every boat that will speak, and for those enrolled while the alert stood | Taken first, since a relay spoke only after the rollback of a stage for all. After a narrow stage it missed a name that was enrolled before the alert or after `resolve-clone`. |
+| Have shore poll the relays that it waits for | A list has few places for polls, and relays on 0.3.0 would fill them for good. |
+| **Wait for every boat, and have relays speak after every rollback** | Taken, only for versions that the cloned name could get and that existed at `resolve-clone`. It needs less state than the first rule did. |
 
 The state works this out from the entries that it already had, so the log has nothing new.
 
 **Cost.** Any absent boat holds up the all-clear of such a version. A relay speaks only after shore's next list, which in a quiet fleet can be ten minutes away.
-On real daemons, a relay in range was cleared about 80 s after the rollback in one run, and after 90 to 125 s in another. A boat that was enrolled during the alert without the label, and is no heir, has nothing to say
-after the rollback of a narrow stage. It stays listed until it gets the label or is revoked.
+On real daemons, a relay in range was cleared about 80 s after the rollback in one run, and after 90 to 125 s in another. A relay on 0.3.0 has nothing to say
+after the rollback of a narrow stage, and stays listed until it is upgraded. And each rollback on a track with labels now costs every relay a short report of the lowest priority, which it repeats ever more seldom.
 
-**What is left.** After a narrow stage, shore still misses an unheard heir without the label whose enrolment it got before the alert or after `resolve-clone`. To close that,
-every relay would have to speak after every rollback, which those on 0.3.0 do not. And an unheard heir that has fallen back to 0.3.0 clears itself as a plain relay.
+**What is left.** An unheard heir that has fallen back to 0.3.0 clears itself as a plain relay.
 
 ## An old copy moves a held boat
 

@@ -608,7 +608,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
 | 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
-| 26. Found since 0.3.0 | After `resolve-clone`, the twin clears the old name, and shore gives the all-clear while the other hull runs the version under a new one. Left: a stage that is not for all, and a new name without the label that was not enrolled during the alert | partly fixed | [520](../520-heirs-holds-and-spreading-doubts.md#the-heir-of-a-clone) |
+| 26. Found since 0.3.0 | After `resolve-clone`, the twin clears the old name, and shore gives the all-clear while the other hull runs the version under a new one. Left: that hull has lost the label, has never been heard under its new name, and runs 0.3.0 | partly fixed | [520](../520-heirs-holds-and-spreading-doubts.md#the-heir-of-a-clone) |
 | 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | On a held boat whose old `data/` names a newer version, `guard` lets the detector start on it, and `recover` links it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md#an-old-copy-moves-a-held-boat) |
 | 26. Found since 0.3.0 | A frozen shore wakes, and repeats its old end of a hold over its replacement's hold. Left: its clock stopped too, no boat had heard its order, and that had a length | partly fixed | [530](../530-which-of-two-holds-came-first.md) |

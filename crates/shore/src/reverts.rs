@@ -3,7 +3,7 @@
 //! A boat that could have got such a version counts until its own signed report clears it. No wall clock takes part, and a
 //! restart of shore forgets only the good news. Once a rotation or a restore may have hidden a stage, every boat could have.
 //! So could a boat that says that its detector got a model under another name, until it names a model of its own.
-//! And if a cloned boat could have got it, so could any boat whose name one of the two hulls may have taken since.
+//! And if a cloned boat could have got it, so could every boat, since one of the two hulls may have taken its name.
 
 use std::{
     cmp::Ordering,
@@ -11,7 +11,7 @@ use std::{
 };
 
 use driftnet_node::Ledger;
-use driftnet_release::{BitSet, BoatId, Change, Content, Epoch, Stage, State, TrackName, Version, Waiting};
+use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, State, TrackName, Version, Waiting};
 
 use crate::{
     context::{Context, TrackFacts},
@@ -98,21 +98,12 @@ impl<'a> Forbidden<'a> {
         self.track.cx.trust().is_run_by(self.track.name, boat) || self.exposures.could_get(boat, version)
     }
 
-    /// Whether this boat may be a hull that got the version as a clone.
-    ///
-    /// The hull may have taken any name. But a relay speaks only after the rollback of a stage for all, so after any other
-    /// shore waits only for the relays that were enrolled while the clone stood.
-    fn may_have_been_a_clone(&self, boat: BoatId, version: Version, recalled: &Recalled) -> bool {
-        let could_get = |it: &&Parting| {
+    /// Whether a hull could have got the version as a clone. It may have taken any name since.
+    fn could_reach_a_clone(&self, version: Version, recalled: &Recalled) -> bool {
+        let could_get = |it: &Parting| {
             version <= it.newest && recalled.could_reach(it.boat, self.ran_the_track(it.boat, version))
         };
-        let enrols_it = |change: &Change| change.recruits().iter().any(|it| it.id == boat);
-        self.exposures.partings.iter().filter(could_get).any(|parting| {
-            let mut changes = (0..).zip(self.track.cx.trust().changes());
-            self.ran_the_track(boat, version)
-                || recalled.stages.iter().any(|it| it.is_for_all())
-                || changes.any(|(place, change)| parting.amendments.contains(&place) && enrols_it(change))
-        })
+        self.exposures.partings.iter().any(could_get)
     }
 
     pub fn reverts_of(&self, boat: BoatId) -> Reverts {
@@ -123,7 +114,7 @@ impl<'a> Forbidden<'a> {
         let is_exposed = |(&version, recalled): (&Version, &Recalled)| {
             let could_get = is_heir && !(recalled.are_all && recalled.stages.is_empty())
                 || recalled.could_reach(boat, is_on_track || self.exposures.could_get(boat, version))
-                || self.may_have_been_a_clone(boat, version, recalled);
+                || self.could_reach_a_clone(version, recalled);
             (could_get || word.is_some_and(|it| it.state.running == Some(version))).then_some(version)
         };
         let exposed_to: Vec<_> = self.versions.iter().filter_map(is_exposed).collect();

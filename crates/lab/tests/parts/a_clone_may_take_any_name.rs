@@ -123,13 +123,13 @@ fn after_a_stage_for_all_every_boat_counts_until_it_has_spoken() {
 }
 
 #[test]
-fn after_a_narrow_stage_the_tracks_boats_count_and_those_enrolled_during_the_alert() {
+fn and_after_a_narrow_one_whenever_it_was_enrolled() {
     let mut sonar = resolved_after_a_stage_for(Some(&[CLONED]));
     sonar.enrol(RECRUIT + 1);
     sonar.roll_back(NEW);
-    sonar.hear(2..=LABELLED);
-    assert_eq!(sonar.unreverted(NEW), [1, RECRUIT]);
-    sonar.hear([1, RECRUIT]);
+    sonar.hear(2..BOATS);
+    assert_eq!(sonar.unreverted(NEW), [1, BOATS, RECRUIT, RECRUIT + 1]);
+    sonar.hear([1, BOATS, RECRUIT, RECRUIT + 1]);
     assert_eq!(sonar.unreverted(NEW), [0; 0]);
 }
 

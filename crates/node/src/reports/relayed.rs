@@ -1,12 +1,13 @@
 //! When a boat tells shore that it has never run a track.
 //!
 //! A label's declaration replaces the last, so the records cannot say who has run a track. After a rollback, only the
-//! boat's own word clears it. Shore sends no receipt, so the boat repeats itself, ever more seldom.
+//! boat's own word clears it. That holds after a narrow stage too, which may have reached this hull as another's clone.
+//! Shore sends no receipt, so the boat repeats itself, ever more seldom.
 //!
 //! Nor can the records say which boat is an [`Heir`], so such a boat speaks even before any rollback.
 
 use driftnet_base::{Time, backoff};
-use driftnet_release::{Epoch, Stage, Stamp, Version};
+use driftnet_release::{Epoch, Stamp, Version};
 
 use super::{
     rota,
@@ -44,12 +45,7 @@ impl Relayed {
     ) -> Option<Stamp> {
         let stamp = router.flood.list()?.stamp;
         if std::mem::replace(&mut self.seen, stamp) != stamp {
-            let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
-            let rollbacks = match heir {
-                Some(_) => ledger.rolled_back_versions().count(),
-                None => rolled_back.filter(|it| ledger.stages(it).iter().any(Stage::is_for_all)).count(),
-            };
-            let epoch = ledger.trust().epoch();
+            let (rollbacks, epoch) = (ledger.rolled_back_versions().count(), ledger.trust().epoch());
             let must_speak = rollbacks > 0 || epoch > Epoch::FIRST || heir.is_some();
             let occasion = must_speak.then_some((stamp.shore_boot, epoch, rollbacks, heir));
             if std::mem::replace(&mut self.occasion, occasion) != occasion {

@@ -32,6 +32,7 @@ mod a_lost_ingredient_only_delays_a_release;
 mod a_lost_voucher_is_sent_again;
 mod a_needy_boat_keeps_calling_in_a_crowd;
 mod a_provider_that_lets_a_boat_down_makes_way;
+mod a_relay_answers_every_rollback;
 mod a_replayed_plea_cancels_no_other;
 mod a_revoked_boats_talk_is_not_believed;
 mod a_rollback_waits_behind_no_record;

@@ -1,9 +1,6 @@
 //! The boats of which shore has seen two, until the operator says that one has gone.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_release::BoatId;
 use serde::{Deserialize, Serialize};
@@ -16,9 +13,6 @@ pub(crate) struct Clones {
     pub standing: BTreeSet<BoatId>,
     /// How often the operator has ended each boat's. A clone can come and go between two looks at the state.
     ended: BTreeMap<BoatId, u32>,
-    /// How many amendments there were when each standing clone was entered, if any.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    amendments_before: BTreeMap<BoatId, u32>,
 }
 
 impl Clones {
@@ -26,17 +20,16 @@ impl Clones {
         *self == Self::default()
     }
 
-    /// If the action ends a clone, returns its boat and the places of the amendments that came while it stood.
-    pub(super) fn apply(&mut self, action: &AuditAction, amendments: u32) -> Option<(BoatId, Range<u32>)> {
+    /// If the action ends a clone, returns its boat.
+    pub(super) fn apply(&mut self, action: &AuditAction) -> Option<BoatId> {
         match *action {
             AuditAction::Alerted(Alert::Cloned { boat, .. }) => {
-                let is_new = self.standing.insert(boat);
-                self.amendments_before.extend((is_new && amendments > 0).then_some((boat, amendments)));
+                self.standing.insert(boat);
                 None
             }
             AuditAction::Cleared(Alert::Cloned { boat, .. }) if self.standing.remove(&boat) => {
                 *self.ended.entry(boat).or_default() += 1;
-                Some((boat, self.amendments_before.remove(&boat).unwrap_or(0)..amendments))
+                Some(boat)
             }
             _ => None,
         }

@@ -2,7 +2,7 @@
 //!
 //! The signed records cannot say: a rotation drops the stages of such a version, and a label's declaration replaces the last.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use driftnet_release::{BitSet, BoatId, TrackName, Version};
 use serde::{Deserialize, Serialize};
@@ -37,8 +37,6 @@ pub(crate) struct Parting {
     pub boat: BoatId,
     /// The track's newest version at the time.
     pub newest: Version,
-    /// The places of the amendments that came while the clone stood.
-    pub amendments: Range<u32>,
 }
 
 /// The boats that labels put on a track while this version was its newest.

@@ -18,7 +18,6 @@ mod tokens;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     sync::LazyLock,
 };
 
@@ -129,8 +128,8 @@ impl State {
         if let AuditAction::Amended { number, .. } = entry.action {
             self.amendments = self.amendments.max(number);
         }
-        if let Some((boat, amendments)) = self.clones.apply(&entry.action, self.amendments) {
-            self.note_parting(boat, &amendments);
+        if let Some(boat) = self.clones.apply(&entry.action) {
+            self.note_parting(boat);
         }
         self.instructions.apply(entry);
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
@@ -157,14 +156,10 @@ impl State {
         }
     }
 
-    fn note_parting(&mut self, boat: BoatId, amendments: &Range<u32>) {
+    fn note_parting(&mut self, boat: BoatId) {
         let newest = self.releases.all().map(|(version, _)| version).max();
-        self.exposures.partings.extend(newest.map(|newest| Parting {
-            boat,
-            newest,
-            amendments: amendments.clone(),
-        }));
-        self.tracks.values_mut().for_each(|track| track.note_parting(boat, amendments));
+        self.exposures.partings.extend(newest.map(|newest| Parting { boat, newest }));
+        self.tracks.values_mut().for_each(|track| track.note_parting(boat));
     }
 
     /// Whether an entry from a time that has been archived still matters.
