@@ -117,6 +117,12 @@ fn beside_other_traffic() {
     play(seeds);
 }
 
+#[test]
+fn and_only_the_later_mixed_seeds_draw_other_traffic() {
+    let count = |first: u64| swarm::drawn(first..first + 60).unwrap().count("radios", "other traffic");
+    assert!(count(swarm::MIXED) == 0 && count(swarm::MIXED_IN_TRAFFIC) >= 8);
+}
+
 /// See journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {

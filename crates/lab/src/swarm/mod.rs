@@ -53,6 +53,8 @@ pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
 pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 /// Each seed from this one on may draw tracks, several shores, weather, holds and jumps of the clock, in any combination.
 pub const MIXED: u64 = 3_000_000_000;
+/// Each seed from this one on may also draw other traffic.
+pub const MIXED_IN_TRAFFIC: u64 = 5_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
 /// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
@@ -68,7 +70,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
     /// The first of them
-    #[arg(long, default_value_t = MIXED)]
+    #[arg(long, default_value_t = MIXED_IN_TRAFFIC)]
     from: u64,
     /// How many to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
@@ -174,7 +176,7 @@ impl Draw {
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
-        if SHARED_AIR.contains(&seed) {
+        if SHARED_AIR.contains(&seed) || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's other traffic", 4) {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
         }
         if SEVERAL_RADIOS.contains(&seed) {
