@@ -647,7 +647,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A config release changes a further radio's kind. Left: a radio that only an earlier release added | partly fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |
 | 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | open | [591](../591-the-kernel-keeps-the-deadline.md) |
-| 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | open | [570](../570-room-for-other-traffic.md) |
+| 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | In swarm seed 3956000425, under a cap, no boat ends on the last version (not traced) | open |  |
 | 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | Gates go on holding other traffic for 80 s after a delivery has ended | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
@@ -659,11 +659,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | On a slow radio, whole symbols take gated spells under the floor of a fifth of the air | fixed | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | Two radios on one interface take each other's frames for other traffic, and fall to a fifth of the air | fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | With an MTU under 1,500, the fragments of symbols pass for other traffic. Left: on a host that has real traffic too, fragments of lost symbols add to the load (from reading) | partly fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
-| 26. Found since 0.3.0 | Other traffic in frames of 1,400 bytes loses 12 to 14 points to a delivery, where frames of 200 lose 3 | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
-| 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
-| 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
+| 26. Found since 0.3.0 | Other traffic in frames of 1,400 bytes loses 12 to 14 points to a delivery, where frames of 200 lose 3 | fixed | [630](../630-what-yielding-got-wrong.md) |
+| 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
+| 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
-| 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
+| 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |

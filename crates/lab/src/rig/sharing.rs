@@ -121,7 +121,7 @@ fn last_rests(gate: &UnixDatagram, clock: Clock) -> Option<Option<Rests>> {
 /// Writes in place, since replacing a thousand files each second would keep the disk busy. The text never gets shorter.
 fn write(
     file: &File,
-    InterfaceCounters { frames_sent, bytes_sent, frames_received, bytes_received }: InterfaceCounters,
+    InterfaceCounters { frames_sent, bytes_sent, frames_received, bytes_received, .. }: InterfaceCounters,
 ) {
     let text = format!("{frames_sent} {bytes_sent} {frames_received} {bytes_received}\n");
     file.write_all_at(text.as_bytes(), 0).expect("the rig's folder can be written");

@@ -10,10 +10,15 @@ const BOATS: usize = 30;
 
 /// Delivers 5 MB, with these further events. The run must keep every promise, and settle.
 fn deliver(radio: &str, events: &[String]) -> Report {
+    deliver_after("90s", radio, events)
+}
+
+/// The same, when the stations have been running for so long.
+fn deliver_after(warm_up: &str, radio: &str, events: &[String]) -> Report {
     let boats = Vec::from_iter((0..BOATS).map(|at| [0.4 * (1 + at / 3) as f64, 0.25 * (at % 3) as f64]));
     let publish = event("at = '0s'", "publish", "version = 2\ndelta = '5MB'");
     let text = format!(
-        "warm_up = '90s'\nlimit = '40m'\n[fleet]\npositions = ''\nmodel = '6MB'\n[radio]\n{radio}\n{publish}{}",
+        "warm_up = '{warm_up}'\nlimit = '40m'\n[fleet]\npositions = ''\nmodel = '6MB'\n[radio]\n{radio}\n{publish}{}",
         events.concat()
     );
     let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
@@ -49,6 +54,19 @@ fn few_messages_are_lost_whether_they_go_one_hop_or_many() {
         assert!(seconds(&report) < most_slowed * silent, "{silent} {report:#?}");
         assert!(report.other_traffic.unwrap().delay_s < 0.08);
     }
+}
+
+#[test]
+fn few_full_frames_are_lost() {
+    let report = deliver(&EVEN.replace(" }", ", size = '1400B' }"), &[]);
+    assert!(added_loss(&report) < 1.5, "{report:#?}");
+    assert!(report.other_traffic.unwrap().delay_s < 0.09);
+}
+
+#[test]
+fn traffic_has_room_in_the_first_minute_after_a_start() {
+    let worst_minute = deliver_after("5s", RELAYED, &[]).other_traffic.unwrap().loss;
+    assert!(worst_minute < 0.06, "{worst_minute}");
 }
 
 /// As while a fleet takes a new program. Whoever coordinates, the others can keep its schedule.

@@ -37,7 +37,7 @@ impl Interface {
             egress: Egress::new(cx.now, number, radio, cx.rng.fork()),
             heard_at: None,
             strays: 0,
-            yielding: Yielding::new(radio),
+            yielding: Yielding::new(cx.now, radio),
             sweep_at: cx.now,
         }
     }
@@ -71,7 +71,7 @@ impl Interface {
     }
 
     pub fn handle_counters(&mut self, now: Time, counters: InterfaceCounters) {
-        self.yielding.handle_counters(now, counters, &self.egress);
+        self.yielding.handle_counters(now, counters, &self.egress, self.heard_at);
     }
 
     /// How far apart a station's hellos must be in this crowd, to keep to their share of the air.

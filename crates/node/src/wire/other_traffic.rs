@@ -29,6 +29,10 @@ pub struct Sighting {
     pub percent: u8,
     /// Whether the messages seem to cross several hops.
     pub is_relayed: bool,
+    /// The mean length of its frames, in steps of 200 bytes.
+    pub length: u8,
+    /// Whether the witness has only just started, and has not watched for long enough to be sure.
+    pub is_early: bool,
     /// The seconds until this lapses.
     pub lasts_s: u8,
 }

@@ -206,6 +206,8 @@ fn messages() -> Vec<(&'static str, Message)> {
                     witness: BoatId(300),
                     percent: 6,
                     is_relayed: true,
+                    length: 7,
+                    is_early: false,
                     lasts_s: 200,
                 }],
             }),

@@ -42,7 +42,7 @@ fn parse(text: &str) -> Result<InterfaceCounters> {
     let [frames_sent, bytes_sent, frames_received, bytes_received] = numbers
         .and_then(|numbers| numbers.try_into().ok())
         .context("it must hold four totals: frames sent, bytes sent, frames received and bytes received")?;
-    Ok(InterfaceCounters { frames_sent, bytes_sent, frames_received, bytes_received })
+    Ok(InterfaceCounters { frames_sent, bytes_sent, frames_received, bytes_received, frames_forwarded: None })
 }
 
 #[cfg(test)]
@@ -51,8 +51,13 @@ mod tests {
 
     #[test]
     fn only_four_whole_numbers_are_taken() {
-        let counters =
-            InterfaceCounters { frames_sent: 1, bytes_sent: 2, frames_received: 3, bytes_received: 4 };
+        let counters = InterfaceCounters {
+            frames_sent: 1,
+            bytes_sent: 2,
+            frames_received: 3,
+            bytes_received: 4,
+            frames_forwarded: None,
+        };
         assert_eq!(parse(" 1 2\n3 4\n").unwrap(), counters);
         assert!(["", "1 2 3", "1 2 3 4 5", "1 2 3 -4"].iter().all(|text| parse(text).is_err()));
     }

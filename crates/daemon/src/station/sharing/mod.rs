@@ -112,11 +112,14 @@ impl Sharer {
         let received = self
             .received
             .read(Amount { frames: totals.recv_packets, bytes: totals.recv_bytes }, own_received);
+        // A kernel without IPv6 has no such file.
+        let forwarded_v6 = procfs::net::snmp6().map_or(0, |it| it.ip_out_forw_datagrams);
         Some(InterfaceCounters {
             frames_sent: sent.frames,
             bytes_sent: sent.bytes,
             frames_received: received.frames,
             bytes_received: received.bytes,
+            frames_forwarded: procfs::net::snmp().ok().map(|it| it.ip_forw_datagrams + forwarded_v6),
         })
     }
 

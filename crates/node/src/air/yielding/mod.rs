@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 pub use self::sensor::InterfaceCounters;
 use self::{
     hosts::{Hosts, LOAD_PARTS},
-    sensor::{Reading, Sensor},
-    sightings::{MOST_PERCENT, Sightings},
+    sensor::{Hearing, Reading, Sensor},
+    sightings::{MOST_PERCENT, Seen, Sightings},
 };
 use super::Egress;
 use crate::{
@@ -107,14 +107,14 @@ const NOT_YIELDING: YieldStatus = YieldStatus {
 };
 
 impl Yielding {
-    pub fn new(radio: Radio) -> Self {
+    pub fn new(now: Time, radio: Radio) -> Self {
         Self {
             radio,
             stated: OtherTraffic::Sensed,
             sensor: Sensor::default(),
             reading: Reading::default(),
             hosts: Hosts::default(),
-            sightings: Sightings::default(),
+            sightings: Sightings::new(now),
             gate_works_until: Time::default(),
             review_at: Time::default(),
             gates: Gates::None,
@@ -130,8 +130,22 @@ impl Yielding {
         self.radio.kind == RadioKind::Links || self.stated == OtherTraffic::Absent
     }
 
-    pub(super) fn handle_counters(&mut self, now: Time, counters: InterfaceCounters, egress: &Egress) {
-        self.sensor.sample(now, counters, egress.symbols_within(now, timers::AMONG_SYMBOLS));
+    /// Driftnet's last frame was `heard_at` that time.
+    pub(super) fn handle_counters(
+        &mut self,
+        now: Time,
+        counters: InterfaceCounters,
+        egress: &Egress,
+        heard_at: Option<Time>,
+    ) {
+        let hearing = if heard_at.is_none_or(|at| now - at > timers::DEAF_AFTER) {
+            Hearing::Nothing
+        } else if egress.symbols_within(now, timers::AMONG_SYMBOLS) {
+            Hearing::Symbols
+        } else {
+            Hearing::Talk
+        };
+        self.sensor.sample(now, counters, hearing);
     }
 
     pub fn handle_gate(&mut self, now: Time, works: bool) {
@@ -182,7 +196,7 @@ impl Yielding {
         let (before, had_gates) = (self.status, self.gates);
         self.reading = self.sensor.read(cx.now, &self.radio, crowd, self.reading.is_steady);
         let own_load = self.look_around(cx);
-        self.choose_spells(cx.now, own_load);
+        self.choose_spells(cx.now, cx.id, own_load);
         let status = self.status;
         let is_stricter = status.witness.is_some()
             && (before.witness.is_none()
@@ -200,7 +214,7 @@ impl Yielding {
 
     /// Notes any traffic that this station sees itself. Returns the load within its range.
     fn look_around(&mut self, cx: &Context) -> f64 {
-        let Reading { sent, received, is_steady, is_relayed } = self.reading;
+        let Reading { sent, received, length, is_steady, may_be_steady, is_relayed } = self.reading;
         let stated = if let OtherTraffic::Load(load) = self.stated { Some(load) } else { None };
         let load = (sent + self.hosts.load().max(received)).max(stated.unwrap_or(0.0)).min(1.0);
         if self.is_off() {
@@ -208,13 +222,16 @@ impl Yielding {
         } else if is_steady || stated.is_some() {
             // What shore's own host keeps sending is for the whole fleet.
             let is_from_shore = cx.id.is_shore() && sent > received / 4.0;
-            self.sightings.witness(cx.now, cx.id, load, is_relayed || is_from_shore || stated.is_some());
+            let is_relayed = is_relayed || is_from_shore || stated.is_some();
+            self.sightings.witness(cx.now, cx.id, Seen { load, is_relayed, length, is_early: false });
+        } else if may_be_steady {
+            self.sightings.witness(cx.now, cx.id, Seen { load, is_relayed: true, length, is_early: true });
         }
         self.sightings.keep_the_best(cx.now);
         load
     }
 
-    fn choose_spells(&mut self, now: Time, own_load: f64) {
+    fn choose_spells(&mut self, now: Time, id: BoatId, own_load: f64) {
         let has_gate = now < self.gate_works_until && !self.is_off();
         let around = has_gate.then(|| self.hosts.least_gates(now));
         self.gates = match around {
@@ -229,14 +246,15 @@ impl Yielding {
         let (told, relayed) = (f64::from(heaviest.percent) / 100.0, self.sightings.relayed());
         let is_crowded = own_load > f64::from(MOST_PERCENT) / 100.0;
         let (load, witness) = match is_crowded {
-            true => (own_load, self.hosts.busiest().filter(|_| !self.reading.is_steady)),
+            true => (own_load, Some(self.witness_of(id, own_load))),
             false => (told, relayed.map(|it| it.witness)),
         };
         let is_near_long_spells = self.gates == Gates::AllInRange || self.hosts.any_is_among_gates();
         self.gated_spells =
             policy::long(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
-        let spells = long.unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some()));
+        let spells = long
+            .unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest()));
         self.spells = Some(spells);
         self.status = YieldStatus {
             own_load,
@@ -246,6 +264,12 @@ impl Yielding {
             is_relayed: relayed.is_some(),
             long_spells: long.is_some(),
         };
+    }
+
+    /// The station that says the most about the load in this one's range.
+    fn witness_of(&self, id: BoatId, own_load: f64) -> BoatId {
+        let is_on_its_neighbours_word = self.hosts.load() > own_load / 2.0;
+        self.hosts.busiest().filter(|_| is_on_its_neighbours_word).unwrap_or(id)
     }
 
     /// Whether to send the [word](Self::word) now, in a frame of its own.
@@ -273,17 +297,26 @@ mod tests {
 
     const RADIO: Radio = Radio { kind: RadioKind::Channel, bits_per_second: 2_000_000, share: 1.0 };
 
+    const ID: BoatId = BoatId(5);
+
     fn word(gates: Gates) -> Message {
-        let sighting = Sighting { witness: BoatId(9), percent: 6, is_relayed: false, lasts_s: 200 };
+        let sighting = Sighting {
+            witness: BoatId(9),
+            percent: 6,
+            is_relayed: false,
+            length: 1,
+            is_early: false,
+            lasts_s: 200,
+        };
         Message::OtherTraffic(TrafficWord { own_load: 0, gates, sightings: vec![sighting] })
     }
 
     /// A station with a working gate, after two neighbours have said these things.
     fn beside(said: [Message; 2]) -> Yielding {
-        let mut station = Yielding::new(RADIO);
+        let mut station = Yielding::new(Time(0), RADIO);
         station.handle_gate(Time(0), true);
         (1..).zip(said).for_each(|(boat, message)| station.hear(Time(0), BoatId(boat), &[message]));
-        station.choose_spells(Time(0), 0.0);
+        station.choose_spells(Time(0), ID, 0.0);
         station
     }
 
@@ -304,15 +337,27 @@ mod tests {
     #[test]
     fn a_gate_that_falls_silent_counts_as_broken() {
         let mut station = beside([(); 2].map(|()| word(Gates::AllInRange)));
-        station.choose_spells(Time(0) + seconds(6), 0.0);
+        station.choose_spells(Time(0) + seconds(6), ID, 0.0);
         assert!(!station.status.long_spells && station.gates == Gates::None);
     }
 
     #[test]
+    fn a_heavy_load_is_put_down_to_a_neighbour_only_if_the_neighbours_tell_of_it() {
+        let witness = |own_load| {
+            let Message::OtherTraffic(said) = word(Gates::None) else { unreachable!() };
+            let mut station =
+                beside([word(Gates::None), Message::OtherTraffic(TrafficWord { own_load, ..said })]);
+            station.choose_spells(Time(0), ID, 0.3);
+            station.status.witness
+        };
+        assert_eq!([0, 3000].map(witness), [Some(ID), Some(BoatId(2))]);
+    }
+
+    #[test]
     fn a_station_whose_channel_is_its_own_heeds_no_word() {
-        let mut station = Yielding { stated: OtherTraffic::Absent, ..Yielding::new(RADIO) };
+        let mut station = Yielding { stated: OtherTraffic::Absent, ..Yielding::new(Time(0), RADIO) };
         station.hear(Time(0), BoatId(1), &[word(Gates::None)]);
-        station.choose_spells(Time(0), 0.0);
+        station.choose_spells(Time(0), ID, 0.0);
         assert!(station.spells.is_none() && station.word(Time(0)).is_none());
     }
 }

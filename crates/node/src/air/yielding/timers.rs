@@ -12,6 +12,10 @@ pub(super) const MIN_SAMPLE: Duration = millis(900);
 pub(super) const STRETCH: Duration = seconds(5);
 /// A delivery is taken to be under way for this long after a symbol.
 pub(super) const AMONG_SYMBOLS: Duration = seconds(5);
+/// A station that has heard none of Driftnet's frames for this long may be deaf to them.
+pub(super) const DEAF_AFTER: Duration = seconds(15);
+/// For this long after its start, a station has not watched for long enough to call the channel silent.
+pub(super) const EARLY: Duration = seconds(60);
 
 // The word.
 
