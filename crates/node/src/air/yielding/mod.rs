@@ -261,7 +261,7 @@ impl Yielding {
             load,
             share: spells.share(),
             witness: witness.or(Some(heaviest.witness)),
-            is_relayed: relayed.is_some(),
+            is_relayed: relayed.is_some_and(|it| !it.is_early),
             long_spells: long.is_some(),
         };
     }

@@ -23,7 +23,7 @@ const MOST_KEPT: usize = 6;
 #[derive(Default)]
 pub(super) struct Sightings {
     held: Vec<Held>,
-    /// Early sightings count until then.
+    /// Early sightings count until then, or until a sure one comes.
     early_until: Time,
 }
 
@@ -43,7 +43,7 @@ pub(super) struct Held {
     pub percent: u8,
     pub is_relayed: bool,
     length: u8,
-    is_early: bool,
+    pub is_early: bool,
     until: Time,
 }
 
@@ -77,7 +77,8 @@ impl Sightings {
     /// Keeps the sighting that lasts longest, the relayed one that does, the heaviest, and the one with the longest
     /// frames. Also keeps the fresh ones that will take the places of those two.
     pub fn keep_the_best(&mut self, now: Time) {
-        let counts = |it: &Held| now < it.until && (!it.is_early || now < self.early_until);
+        let is_unsure = now < self.early_until && self.held.iter().all(|it| it.is_early);
+        let counts = |it: &Held| now < it.until && (is_unsure || !it.is_early);
         let live = || self.held.iter().copied().filter(counts);
         let is_fresh = |it: &Held| it.until - now > timers::SIGHTING_LIFETIME / 2;
         let weight = |it: &Held| (it.percent, it.until);
@@ -154,6 +155,8 @@ mod tests {
             hearer.heaviest().is_some()
         };
         assert!(is_heeded(90, 104) && !is_heeded(90, 150) && !is_heeded(0, 104));
+        witness.witness(at(126), BoatId(1), seen(0.01, false));
+        assert!(witness.relayed().is_none());
     }
 
     #[test]
