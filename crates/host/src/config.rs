@@ -278,6 +278,11 @@ pub struct Detector {
     pub activate_folder: Option<CommandLine>,
     pub health: Option<CommandLine>,
     pub stop: Option<CommandLine>,
+    /// The record of a boat's detectors leaves this out, with its limit, so that version 0.3.0 can read that record.
+    #[serde(deserialize_with = "non_blank_command", skip_serializing)]
+    pub may_switch: Option<CommandLine>,
+    #[serde(deserialize_with = "duration", skip_serializing)]
+    may_switch_limit: Duration,
     #[serde(deserialize_with = "duration", serialize_with = "as_written")]
     check_limit: Duration,
     #[serde(deserialize_with = "duration", serialize_with = "as_written")]
@@ -297,6 +302,11 @@ impl Detector {
     pub fn take_control_from(&mut self, other: Self) {
         let Self { activate, activate_folder, stop, activate_limit, .. } = other;
         *self = Self { activate, activate_folder, stop, activate_limit, ..self.clone() };
+    }
+
+    /// The commands as the record of a boat's detectors keeps them.
+    pub fn as_recorded(self) -> Self {
+        Self { may_switch: None, may_switch_limit: Self::default().may_switch_limit, ..self }
     }
 
     /// The heading under which a track's commands are written.
@@ -326,6 +336,7 @@ impl Detector {
             Hook::ActivateFolder => (&self.activate_folder, self.activate_limit),
             Hook::Health => (&self.health, self.health_limit),
             Hook::Stop => (&self.stop, self.activate_limit),
+            Hook::MaySwitch => (&self.may_switch, self.may_switch_limit),
         };
         Some((line.as_ref()?, limit))
     }
@@ -339,6 +350,9 @@ impl Default for Detector {
             activate_folder: None,
             health: None,
             stop: None,
+            may_switch: None,
+            // It should only read the boat's state.
+            may_switch_limit: Duration::from_secs(10),
             // A guess: room to run a test set on a small computer.
             check_limit: Duration::from_secs(300),
             // A revert has 30 s, and must first verify the model that it returns to.

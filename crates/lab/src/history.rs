@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
+    moment::Reply,
     scenario::{DiskFault, FACTORY, HoldBack, Point, Rot, Version},
     units::{Shift, Size, Span},
 };
@@ -168,6 +169,14 @@ pub enum Happening {
     Detector {
         misbehaviour: Misbehaviour,
     },
+    #[serde(rename = "may-switch")]
+    MaySwitch {
+        reply: Reply,
+    },
+    /// A waiver has been ordered for this boat. Shore may yet refuse it.
+    Waive {
+        version: Version,
+    },
     #[serde(rename = "fail-disk")]
     FailDisk {
         what: DiskFault,
@@ -259,6 +268,10 @@ pub enum Happening {
     },
     /// In `sim`: the stand-in will be slow to confirm the model that it has just loaded.
     WillConfirmLate,
+    /// In `sim`: the stand-in for `may_switch` has said yes to this version.
+    SaidYes {
+        version: Version,
+    },
     /// These are in its range from now on. Said only while it has lost a rollback.
     InRange {
         stations: Vec<String>,
@@ -351,6 +364,8 @@ impl Happening {
             | Self::Audit { version, .. }
             | Self::Running { version, .. }
             | Self::PauseRollout { version }
+            | Self::Waive { version }
+            | Self::SaidYes { version }
             | Self::HeardRollback { version }
             | Self::Delivered { version }
             | Self::Activated { version }

@@ -13,6 +13,7 @@ pub mod history;
 pub mod hostile;
 pub mod misbehaviour;
 pub mod model;
+pub mod moment;
 pub mod plot;
 pub mod race;
 pub mod radio;

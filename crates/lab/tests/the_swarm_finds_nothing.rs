@@ -103,6 +103,17 @@ fn and_those_seeds_have_clones_and_copied_data_folders() {
 }
 
 #[test]
+fn when_boats_wait_for_a_safe_moment() {
+    let seeds = swarm::MOMENTS.start..swarm::MOMENTS.start + 40;
+    let drawn = swarm::drawn(seeds.clone()).unwrap();
+    let mixed = [("fleets", "tracks"), ("fleets", "several shores"), ("events", "hold"), ("events", "waive")];
+    for (heading, what) in mixed {
+        assert!(drawn.count(heading, what) >= 5, "{what}:\n{drawn}");
+    }
+    play(seeds);
+}
+
+#[test]
 fn on_several_radios() {
     let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 30;
     assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 30);

@@ -220,6 +220,7 @@ pub enum Answer {
     /// The command ran, and said no or overran its limit.
     Failed,
     /// The command is not set, could not be started, or was cut off from outside. That says nothing of the version.
+    /// For `may_switch`, this is any end but a yes or a no.
     DidNotRun,
 }
 
@@ -253,6 +254,11 @@ pub enum Event {
         version: Version,
         included: bool,
     },
+    /// An admin has let some boats switch to this version without asking `may_switch`.
+    HeardWaiver {
+        version: Version,
+        included: bool,
+    },
     HeardRollback {
         version: Version,
     },
@@ -283,6 +289,10 @@ pub enum Event {
         version: Version,
     },
     Built {
+        version: Version,
+    },
+    /// The version has passed its `check`, and `may_switch` has said "not now". The boat goes on asking.
+    AwaitingMoment {
         version: Version,
     },
     /// The detector loaded it, and a restart will come back to it.

@@ -95,6 +95,7 @@ impl fmt::Display for HookFailure {
             Hook::ActivateFolder => "activate_folder",
             Hook::Health => "health",
             Hook::Stop => "stop",
+            Hook::MaySwitch => "may_switch",
         };
         write!(f, "`{hook}` of version {} ", self.version)?;
         match self.exit_status {

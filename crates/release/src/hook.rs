@@ -15,6 +15,8 @@ pub enum Hook {
     Health,
     /// Run nothing: this version is rolled back or corrupt, and you have confirmed no other in time.
     Stop,
+    /// Is this a safe moment to switch to it? No report names this hook, since an earlier release could not read one that did.
+    MaySwitch,
 }
 
 impl Hook {
@@ -25,6 +27,6 @@ impl Hook {
     /// The answer if there is no such command. A detector without `activate` follows `current` by itself, but none
     /// leaves `current`, or stops, without being told.
     pub fn passes_unset(self) -> bool {
-        matches!(self, Self::Check | Self::Activate)
+        matches!(self, Self::Check | Self::Activate | Self::MaySwitch)
     }
 }

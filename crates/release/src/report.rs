@@ -8,8 +8,8 @@ use driftnet_verdict::{Measurements, Runs};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Diagnosis, Licence, Public, Roster, Secret, Stamp, TrackName, Trust, Verified, VerifyError,
-    Version,
+    BoatId, Diagnosis, Licence, MaySwitch, Public, Roster, Secret, Stamp, TrackName, Trust, Verified,
+    VerifyError, Version,
     reach::{self, RadioReach},
     role,
     signed::{self, Statement, Tracked, kind},
@@ -68,6 +68,7 @@ pub enum Waiting {
     Downloading,
     NoStage,
     Installing,
+    /// The boat is on hold, or [waits for a safe moment](Health::may_switch).
     Held,
     LoadFailed,
     Repairing,
@@ -102,6 +103,9 @@ pub struct Health {
     pub is_low: bool,
     /// Whether its crew or shore has put it on `hold`.
     pub is_held: bool,
+    /// A boat on hold waits for no moment. This travels at the end of [`Report::neighbours`].
+    #[serde(skip)]
+    pub may_switch: MaySwitch,
     /// The number of the last [`Hold`](crate::Hold) from shore that it has saved and obeyed.
     pub shore_hold: Option<u32>,
     pub stepped_back: Option<SteppedBack>,
@@ -213,6 +217,7 @@ impl Report {
             None if self.state.refused == Some(version) => Runs::Rejected,
             None if running == Some(version) => Runs::This,
             None if self.health.is_held => Runs::Held,
+            None if self.health.may_switch.is_waiting() => Runs::Waiting,
             None => Runs::Older,
         }
     }
@@ -221,6 +226,8 @@ impl Report {
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
         let mut report = self.clone();
         report.health.last_ran = self.state.running.and(self.health.bound_for).or(self.health.last_ran);
+        report.health.is_held |= self.health.may_switch.is_waiting();
+        report.neighbours.extend(self.health.may_switch.as_neighbours());
         report.neighbours.extend(reach::as_neighbour(&self.radios));
         let size =
             signed::size(&report) + if self.track.is_default() { 0 } else { 1 + self.track.as_str().len() };
@@ -240,6 +247,8 @@ impl Report {
         let (track, mut report) = Self::peek_on(bytes)?;
         report.health.bound_for = report.health.last_ran.take_if(|_| report.state.running.is_some());
         report.radios = reach::take_from(&mut report.neighbours);
+        report.health.may_switch = MaySwitch::take_from(&mut report.neighbours);
+        report.health.is_held &= !report.health.may_switch.is_waiting();
         report.health.measurements.check().map_err(VerifyError::Invalid)?;
         Ok(Self { track, ..report })
     }

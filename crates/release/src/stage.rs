@@ -27,7 +27,7 @@ pub struct Stage {
     /// By boat number. `None` is every boat that is not held back, those enrolled later too.
     pub boats: Option<BitSet>,
     /// Unless it is zero, this is the operator's order that these boats, which are staged already, try the release once
-    /// more if it has failed. Within an epoch, each order for a release has a higher number.
+    /// more if it has failed, or else a [waiver](Self::is_waiver). Within an epoch, each order for a release has a higher number.
     pub retry: u16,
     pub plan: Plan,
     /// The boats that the operator has excluded so far. Boats ignore this: it lets any shore draw the next stage.
@@ -77,7 +77,19 @@ impl Stage {
     }
 
     pub fn retry_order(&self) -> Option<RetryOrder> {
-        (self.retry > 0).then_some(RetryOrder(self.epoch, self.retry))
+        (self.retry > 0 && !self.is_waiver()).then_some(RetryOrder(self.epoch, self.retry))
+    }
+
+    /// Whether this lets its boats switch to the release without asking `may_switch`. An earlier release takes it for an
+    /// order to retry, and so keeps and relays it.
+    pub fn is_waiver(&self) -> bool {
+        self.retry > 0 && self.plan.lots.is_extra
+    }
+
+    /// Turns an order to retry into a waiver. Such an order draws no lots, so it has no other use for this mark.
+    pub fn into_waiver(mut self) -> Self {
+        self.plan.lots.is_extra = true;
+        self
     }
 
     pub fn includes(&self, boat: BoatId) -> bool {

@@ -24,7 +24,7 @@ impl<'a> Standings<'a> {
         if !self.may_lack_controls() || lasting.len() < FEWEST_ACCUSING {
             return None;
         }
-        let fleet = self.present().count();
+        let fleet = self.strength();
         let is_small = scene.case.boats.len() <= ONE_NEIGHBOURHOOD;
         let part =
             |test: &dyn Fn(&Staged) -> bool| Vec::from_iter(lasting.iter().copied().filter(|it| test(it)));
@@ -199,8 +199,11 @@ impl<'a> Standings<'a> {
     /// own baseline in the storm that felled the other.
     pub fn shares_the_fall(&self, mate: BoatId, fallen: &Staged) -> bool {
         let gain = |slots: u32| {
-            let (heard, subject) = (self.scene.boat(mate)?.measurements?, fallen.fall?.subject);
-            Some(subject.gain(subject.change(heard, self.scene.tag(fallen.stage), heard.last(slots))?))
+            let (mate, subject) = (self.scene.boat(mate)?, fallen.fall?.subject);
+            let prelude = self.scene.shared_prelude(fallen.boat.id, std::iter::once(mate));
+            let since = prelude.filter(|_| subject.fault().is_none()).unwrap_or(self.scene.tag(fallen.stage));
+            let heard = mate.measurements?;
+            Some(subject.gain(subject.change(heard, since, heard.last(slots))?))
         };
         WINDOW_SLOTS.into_iter().find_map(gain).is_some_and(|gain| gain <= -1.0)
     }

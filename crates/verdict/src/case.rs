@@ -3,10 +3,11 @@
 use driftnet_base::{BoatId, BoatMap, Position};
 
 use crate::{
-    Clock, Measurements, Plan, Shortfall, Stage, Toss,
+    Clock, Measurements, Plan, Prelude, Shortfall, Stage, Toss,
     constants::{FRESH_S, LOST_AFTER_S},
     measurements::Tag,
     plan::{in_order, newest_planned},
+    prelude,
 };
 
 pub struct Case<'a> {
@@ -37,6 +38,7 @@ pub struct Case<'a> {
     pub has_passed: bool,
     /// Those of the last finding on the release.
     pub shortfalls: &'a [Shortfall],
+    pub preludes: &'a [Prelude],
 }
 
 /// One boat, as its latest report shows it.
@@ -60,6 +62,8 @@ pub enum Runs {
     Testing,
     /// The boat is on `hold`. It raises no alert, and leaves every count.
     Held,
+    /// The boat waits for a safe moment to switch. It is no evidence either way, and its stage waits for it.
+    Waiting,
     /// The boat has moved on to a newer version.
     Newer,
     /// The boat was last heard on a version that is rolled back, so nobody knows what it runs.
@@ -69,7 +73,7 @@ pub enum Runs {
 impl Runs {
     /// Whether the boat's measurements tell of the release, or of the weather.
     pub fn is_evidence(self) -> bool {
-        !matches!(self, Self::Held | Self::Newer | Self::Unknown)
+        !matches!(self, Self::Held | Self::Waiting | Self::Newer | Self::Unknown)
     }
 }
 
@@ -83,6 +87,7 @@ pub(crate) struct Scene<'a> {
     /// The index of the newest stage that is not an extra one.
     pub planned: usize,
     by_number: Vec<Option<&'a Boat<'a>>>,
+    preludes: BoatMap<(i64, Tag)>,
 }
 
 impl<'a> Scene<'a> {
@@ -93,7 +98,25 @@ impl<'a> Scene<'a> {
         for boat in case.boats.iter().filter(|boat| boat.runs.is_evidence()) {
             by_number[usize::from(boat.id.0)] = Some(boat);
         }
-        Some(Self { case, plan: stages.last()?.plan, planned: newest_planned(&stages), stages, by_number })
+        let (plan, preludes) = (stages.last()?.plan, prelude::by_boat(case.preludes));
+        Some(Self { case, plan, planned: newest_planned(&stages), stages, by_number, preludes })
+    }
+
+    /// If the boat's switch was put off: when it came, and the name of the levels from just before.
+    pub fn prelude(&self, boat: BoatId) -> Option<(i64, Tag)> {
+        self.preludes.get(boat).copied()
+    }
+
+    /// That name, if shore has those levels of at least half of the boats that this one is to be compared with.
+    pub fn shared_prelude<'b>(
+        &self,
+        boat: BoatId,
+        others: impl Iterator<Item = &'b Boat<'b>>,
+    ) -> Option<Tag> {
+        let (_, tag) = self.prelude(boat)?;
+        let has_it = |boat: &Boat| usize::from(boat.measurements.is_some_and(|it| it.since(tag).is_some()));
+        let (have_it, all) = others.fold((0, 0), |(have_it, all), boat| (have_it + has_it(boat), all + 1));
+        (2 * have_it >= all).then_some(tag)
     }
 
     /// `None` if the boat is no evidence, or no longer enrolled.

@@ -209,6 +209,11 @@ pub const RECOVERY_S: u32 = 300;
 pub const UNJUDGED_S: u32 = 700;
 /// A boat that keeps crashing gets a sample or so in each run, and does not switch until its baseline has this many.
 pub const FEWEST_IN_A_BASELINE: u8 = 3;
+/// A switch that was put off is compared with this many slots before it. Shore has the rest of a report's reach, which is
+/// three minutes, to hear of the switch and then from the controls.
+pub const PRELUDE_SLOTS: u32 = 6;
+/// Shore alerts once a stage has waited this long for safe moments. Every daily window has come round by then.
+pub const LONGEST_WAIT_S: u32 = 25 * 3600;
 /// A boat may tell of changes in its scores this many times in a row, and then once in each period.
 pub const NEWS_BURST: u32 = 4;
 pub const NEWS_PERIOD_S: u32 = 300;

@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Shortfall, Widening};
+use crate::{Prelude, Shortfall, Widening};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Finding {
@@ -17,6 +17,7 @@ pub struct Finding {
     pub is_well: bool,
     /// For the next [`Case`](crate::Case) of this release.
     pub shortfalls: Vec<Shortfall>,
+    pub preludes: Vec<Prelude>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +109,8 @@ pub enum Reason {
     Doubt(Evidence),
     /// The boats have soaked, but their scores do not rule out a drop.
     Inconclusive,
+    /// The stage cannot pass without boats that wait for a safe moment to switch.
+    Moment,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +122,8 @@ pub enum Alert {
     Fallen(Vec<BoatId>),
     /// These staged boats have long been unheard, while others get through.
     Unheard(Vec<BoatId>),
+    /// The boats that have switched leave a doubt, and all that could settle it wait for a safe moment.
+    NoneCanSwitch,
 }
 
 /// The boats, counted for display. Boats on `hold`, or on a newer version, are in `excused` alone.
@@ -133,6 +138,8 @@ pub struct Tally {
     pub lost: Vec<BoatId>,
     /// Staged boats that have neither soaked nor fallen.
     pub awaited: Vec<BoatId>,
+    /// Staged boats that wait for a safe moment to switch. They are not among the `awaited`.
+    pub waiting: usize,
     /// Boats that are not staged, and those of them that have fallen.
     pub others: usize,
     pub others_fallen: Vec<BoatId>,

@@ -21,6 +21,8 @@ pub struct Group<'a> {
     /// How long the release has been on trial here.
     pub age_s: u32,
     stage: Tag,
+    /// Names the baselines that metrics are compared from. They are the stage's, unless the switch was put off.
+    baselines: Tag,
     settle_s: i64,
     /// The drawn boat first.
     members: SmallVec<[Member<'a>; 8]>,
@@ -88,11 +90,13 @@ impl<'a> Group<'a> {
         };
         let is_held = stage.plan.lots.holds_back(toss);
         let ran_s = drawn.measurements.filter(|_| drawn.runs == Runs::This && !is_held).map(|it| it.ran_s);
+        let prelude = scene.shared_prelude(drawn.id, boats[1..].iter().copied()).filter(|_| !is_held);
         let mut group = Self {
             place: toss.place,
             is_held,
             age_s: ran_s.unwrap_or(u32::MAX).min(scene.case.now.since(stage.plan.signed_at)),
             stage: tag,
+            baselines: prelude.unwrap_or(tag),
             settle_s: scene.plan.settle().as_secs() as i64,
             members: boats.iter().map(member).collect(),
             end: 0,
@@ -228,7 +232,8 @@ impl<'a> Group<'a> {
             }
             Subject::Fault(_) => true,
         };
-        is_comparable.then(|| subject.change(heard, self.stage, span))?
+        let since = if subject.fault().is_some() { self.stage } else { self.baselines };
+        is_comparable.then(|| subject.change(heard, since, span))?
     }
 
     /// Whether the member's scores say nothing until it runs the release.
@@ -281,7 +286,7 @@ impl<'a> Group<'a> {
                 _ if !has_switched && self.must_have_switched(index) => return None,
                 // An alarm leaves before the boat has a whole slot on the release, so a part of one must do.
                 (_, heard) => {
-                    heard.and_then(|it| subject.change(it, self.stage, it.current(WINDOW_SLOTS[0])))
+                    heard.and_then(|it| subject.change(it, self.baselines, it.current(WINDOW_SLOTS[0])))
                 }
             };
             change.map(|change| subject.gain(change)).or((index > 0).then_some(0.0))

@@ -6,9 +6,12 @@
 //! - hardly more of its boats have fallen than of the others;
 //! - each of its pinned boats has tried the release.
 //!
-//! A boat that shows nothing is not well. A boat on `hold` leaves the count, but is awaited if it is pinned.
+//! A boat that shows nothing is not well. A boat on `hold` leaves the count, but is awaited if it is pinned. A boat
+//! that waits for a safe moment stays in the count.
 
 use std::{cell::OnceCell, ops::Range};
+
+use driftnet_base::BoatId;
 
 use crate::{
     Boat, Fault, Measurements, Metric, Reason, Runs, Shortfall,
@@ -17,7 +20,7 @@ use crate::{
         ONE_MAY_FALL_AMONG, SLOTS, STAY_SLOTS, WINDOW_SLOTS, WITNESSES,
     },
     measurements::Tag,
-    neighbours::Neighbours,
+    neighbours::{Neighbours, Since},
     plan::uncompared,
     probe::Subject,
     standing::{Staged, Standings},
@@ -76,11 +79,11 @@ impl<'a, 'b> Checkup<'a, 'b> {
 
     /// Whether the stage is healthy, or why not.
     pub fn result(&self) -> Result<(), Reason> {
-        let Standings { scene, staged, unknown, moved_on, left_well, .. } = self.standings;
+        let Standings { scene, staged, unknown, waiting, moved_on, left_well, .. } = self.standings;
         let unknown_here = unknown.iter().filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S).count();
         let earlier = self.count(|it| it == Condition::WellSoFar);
-        let in_contact = self.count(|it| it != Condition::Excused) + unknown_here - earlier;
-        let all = staged.len() + unknown.len() + moved_on - earlier;
+        let in_contact = self.count(|it| it != Condition::Excused) + unknown_here + waiting.len() - earlier;
+        let all = staged.len() + unknown.len() + waiting.len() + moved_on - earlier;
         // A holdback outlasts the stages of newer releases, so the good soaks of their boats stay counted.
         let left_well = if scene.plan.lots.held.is_empty() { 0 } else { *left_well };
         let is_enough = |count: usize| is_nearly_all(count, in_contact) && 2 * (count + left_well) > all;
@@ -88,7 +91,17 @@ impl<'a, 'b> Checkup<'a, 'b> {
         let faulty = self.count(|it| it == Condition::Faulty);
         let well = self.count(|it| it == Condition::Well) + self.usual_among(faulty, in_contact);
         if is_enough(well) && !self.too_many_fell() {
-            return if self.awaits_a_pinned_boat() { Err(Reason::Pinned) } else { Ok(()) };
+            return match () {
+                () if self.pinned().any(|id| waiting.iter().any(|boat| boat.id == id)) => Err(Reason::Moment),
+                () if self.awaits_a_pinned_boat() => Err(Reason::Pinned),
+                () => Ok(()),
+            };
+        }
+        let hopeful = well + self.count(|it| matches!(it, Condition::Unsoaked | Condition::Unheard));
+        if !is_enough(hopeful) && is_enough(hopeful + waiting.len())
+            || !waiting.is_empty() && !is_enough(in_contact - waiting.len())
+        {
+            return Err(Reason::Moment);
         }
         if !is_enough(self.count(|it| it != Condition::Unsoaked)) {
             let overdue = self.needed().filter(|it| !it.has_soaked && scene.fresh(it.boat).is_none());
@@ -115,7 +128,7 @@ impl<'a, 'b> Checkup<'a, 'b> {
 
     /// Whether most staged boats are worse off than the weather explains.
     pub fn most_are_down(&self) -> bool {
-        2 * self.count(Condition::is_low) > self.standings.staged.len()
+        2 * self.count(Condition::is_low) > self.standings.staged.len() + self.standings.waiting.len()
     }
 
     /// How many staged boats are clearly worse off than the weather explains.
@@ -192,15 +205,23 @@ impl<'a, 'b> Checkup<'a, 'b> {
             (true, None) => return Some(Condition::NoBaseline),
         }
         let owed = Shortfall::find(self.shortfalls, staged.boat.id, metric);
-        let (tag, stage) = (Tag::of_metric(&metric.name), scene.tag(staged.stage));
+        let (tag, stage) = (Tag::of_metric(&metric.name), heard.own_baseline(own.signed_at));
         let usual = self.usual.and_then(|usual| heard.before(tag, usual));
         let over = |slots: u32| {
             let span = heard.current(slots);
             let change = subject.change(heard, stage, span.clone())?;
             let mut gain = subject.gain(change);
             if gain <= -1.0 {
-                let loss = self.neighbours.loss(staged.boat, subject, staged.stage, span.clone());
-                gain -= loss.min(self.luck(staged, subject, span));
+                let since = self.neighbours.common_start(staged.boat, staged.stage);
+                // A boat whose own baseline is later than its neighbours' is not excused what it had lost by then.
+                let shared = subject.change(heard, since.tag(scene), span.clone());
+                gain = shared.map_or(gain, |it| gain.min(subject.gain(it)));
+                let loss = self.neighbours.loss(staged.boat, subject, since, span.clone());
+                gain -= if let Since::Stage(_) = since {
+                    loss.min(self.luck(staged, subject, span))
+                } else {
+                    loss
+                };
             }
             let gain = usual
                 .into_iter()
@@ -234,7 +255,7 @@ impl<'a, 'b> Checkup<'a, 'b> {
             |it: &&Staged| (it.stage >= scene.planned) == of_the_last && it.has_soaked && it.fall.is_none();
         let boats = || self.standings.present().filter(is_steady).map(|it| it.boat).collect();
         let steady = self.steady[usize::from(of_the_last)].get_or_init(|| Neighbours::among(scene, boats()));
-        steady.loss(staged.boat, metric, staged.stage, span)
+        steady.loss(staged.boat, metric, Since::Stage(staged.stage), span)
     }
 
     fn has_faults(&self, other: &Boat) -> bool {
@@ -289,10 +310,14 @@ impl<'a, 'b> Checkup<'a, 'b> {
     }
 
     /// The operator who promoted an earlier stage did without its pinned boats.
+    pub fn pinned(&self) -> impl Iterator<Item = BoatId> {
+        let scene = self.standings.scene;
+        scene.stages[scene.planned..].iter().flat_map(|stage| stage.plan.lots.pinned())
+    }
+
     fn awaits_a_pinned_boat(&self) -> bool {
         let Standings { scene, staged, .. } = self.standings;
-        let mut pinned = scene.stages[scene.planned..].iter().flat_map(|stage| stage.plan.lots.pinned());
-        pinned.any(|id| {
+        self.pinned().any(|id| {
             scene
                 .case
                 .boats

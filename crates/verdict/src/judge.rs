@@ -7,16 +7,19 @@ use crate::{
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
-        MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SMALL_STAGE, SOONEST_ASK_S,
+        LONGEST_WAIT_S, MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SMALL_STAGE,
+        SOONEST_ASK_S,
     },
     fresh_lot::Support,
     healthy::{Checkup, is_nearly_all},
     lots::{Charge, Tosses},
     neighbours::Neighbours,
     plain::Falls,
+    prelude::Preludes,
     rebase::rebased,
     shortfall::shortfalls,
     standing::{Staged, Standings},
+    waiting::still_waiting,
 };
 
 /// What shore should do about a release now.
@@ -25,10 +28,14 @@ pub fn judge(case: &Case) -> Finding {
     let fair = Vec::from_iter(
         numbered.filter_map(|(at, it)| Some((at, it.measurements?.without_chosen_samples()?))),
     );
-    let boats = amended(case.boats, &fair);
-    let rebased =
-        Scene::new(&Case { boats: &boats, ..*case }).map(|scene| rebased(&scene)).unwrap_or_default();
-    judge_like_with_like(&Case { boats: &amended(&boats, &rebased), ..*case })
+    let boats = amended(&Scene::new(case).map(|scene| still_waiting(&scene)).unwrap_or_default(), &fair);
+    let (rebased, preludes) = Scene::new(&Case { boats: &boats, ..*case })
+        .map(|scene| (rebased(&scene), Preludes::new(&scene)))
+        .unwrap_or_default();
+    let boats = amended(&boats, &rebased);
+    let with_preludes = preludes.amendments(&boats);
+    let case = Case { boats: &amended(&boats, &with_preludes), preludes: &preludes.all, ..*case };
+    Finding { preludes: preludes.all.clone(), ..judge_like_with_like(&case, &preludes.wanted) }
 }
 
 /// The boats, with other measurements for those at these indexes.
@@ -40,7 +47,8 @@ fn amended<'a>(boats: &[Boat<'a>], amendments: &'a [(usize, Measurements)]) -> V
     boats
 }
 
-fn judge_like_with_like(case: &Case) -> Finding {
+/// `for_preludes` are the boats whose reports will be of no use if they come late.
+fn judge_like_with_like(case: &Case, for_preludes: &[BoatId]) -> Finding {
     let Some(scene) = Scene::new(case) else {
         return Finding::bare(Verdict::Wait(Reason::Soaking), Tally::default());
     };
@@ -51,7 +59,9 @@ fn judge_like_with_like(case: &Case) -> Finding {
     let neighbours = Neighbours::new(&scene, &standings.others);
     let shortfalls = shortfalls(&standings, &neighbours);
     let checkup = Checkup::new(&standings, &neighbours, &shortfalls);
+    let health = checkup.result();
     let judge = Judge {
+        awaits_a_moment: health == Err(Reason::Moment) && !case.has_passed,
         scene: &scene,
         tosses: &tosses,
         standings: &standings,
@@ -86,7 +96,6 @@ fn judge_like_with_like(case: &Case) -> Finding {
         return Finding::bare(Verdict::Recall(evidence), tally);
     }
 
-    let health = checkup.result();
     let is_well = health.is_ok();
     let verdict = judge.verdict(judge.clear(health), &charge);
     charge.suspects.extend(opinions.into_iter().flat_map(|it| it.needed));
@@ -96,18 +105,32 @@ fn judge_like_with_like(case: &Case) -> Finding {
         Verdict::Wait(Reason::Doubt(doubt)) if charge.needs_a_lot => Some(Alert::Fallen(doubt.boats.clone())),
         _ => judge.alert(&verdict),
     };
-    Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally, is_well, shortfalls }
+    let wanted = wanted(&scene, for_preludes, &charge.suspects, &needed);
+    Finding { verdict, alert, wanted, tally, is_well, shortfalls, preludes: Vec::new() }
 }
 
 impl Finding {
     fn bare(verdict: Verdict, tally: Tally) -> Self {
-        Self { verdict, alert: None, wanted: Vec::new(), tally, is_well: false, shortfalls: Vec::new() }
+        Self {
+            verdict,
+            alert: None,
+            wanted: Vec::new(),
+            tally,
+            is_well: false,
+            shortfalls: Vec::new(),
+            preludes: Vec::new(),
+        }
     }
 }
 
 /// The boats to ask, of those that a recall or a promotion needs. The stalest come first, so that a long list is gone
 /// through before any of it is asked again.
-fn wanted(scene: &Scene, for_recall: &[&Boat], for_promotion: &[&Boat]) -> Vec<BoatId> {
+fn wanted(
+    scene: &Scene,
+    for_preludes: &[BoatId],
+    for_recall: &[&Boat],
+    for_promotion: &[&Boat],
+) -> Vec<BoatId> {
     let lists = [
         (for_recall, FRESH_S),
         (for_recall, ASK_WATCHED_AFTER_S),
@@ -118,8 +141,13 @@ fn wanted(scene: &Scene, for_recall: &[&Boat], for_promotion: &[&Boat]) -> Vec<B
         lists.into_iter().flat_map(|(boats, age_s)| boats.iter().filter(move |it| scene.age_s(it) >= age_s));
     let may_answer = stale.filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S);
     let mut wanted = BitSet::default();
-    let mut boats: Vec<_> =
-        may_answer.map(|boat| boat.id).filter(|id| wanted.insert(id.0)).take(MOST_WANTED).collect();
+    let mut boats: Vec<_> = for_preludes
+        .iter()
+        .copied()
+        .chain(may_answer.map(|boat| boat.id))
+        .filter(|id| wanted.insert(id.0))
+        .take(MOST_WANTED)
+        .collect();
     boats.sort_unstable();
     boats
 }
@@ -131,6 +159,8 @@ struct Judge<'a, 'b> {
     checkup: &'b Checkup<'a, 'b>,
     tally: &'b Tally,
     lots_decide: bool,
+    /// The stage has yet to pass, and cannot without boats that wait for a safe moment.
+    awaits_a_moment: bool,
 }
 
 impl<'a> Judge<'a, '_> {
@@ -142,6 +172,7 @@ impl<'a> Judge<'a, '_> {
             (None, Err(reason)) => {
                 let may_help = match reason {
                     Reason::Unmeasured(_) | Reason::Pinned => false,
+                    Reason::Moment => return self.replace_the_waiting().unwrap_or(Verdict::Wait(reason)),
                     // A wait can turn low scores into a recall, but it never mends an unlucky baseline.
                     Reason::Inconclusive if !self.checkup.most_are_down() => {
                         self.late_s() > self.scene.plan.soak_s.min(ANSWER_TIMEOUT_S)
@@ -157,7 +188,7 @@ impl<'a> Judge<'a, '_> {
                 let wants_more = match self.support(&evidence) {
                     _ if charge.needs_a_lot => true,
                     Support::Fading => false,
-                    _ if is_overdue => true,
+                    _ if is_overdue || self.has_stalled() => true,
                     Support::Lacking => false,
                     _ => self.needs_more_boats(&evidence) && have_answered && self.newest_have_spoken(),
                 };
@@ -168,6 +199,19 @@ impl<'a> Judge<'a, '_> {
                 }
             }
         }
+    }
+
+    fn has_stalled(&self) -> bool {
+        self.awaits_a_moment && self.standings.has_stalled(self.since_signed_s())
+    }
+
+    /// Whether the few boats that could switch have fallen. They may be captured, and the rest may not switch for hours.
+    fn needs_the_waiting(&self) -> bool {
+        self.has_stalled() && self.standings.have_the_first_fallen()
+    }
+
+    fn replace_the_waiting(&self) -> Option<Verdict> {
+        self.needs_the_waiting().then(|| self.widening(BitSet::default()))?.map(Verdict::TossAgain)
     }
 
     /// What a small stage that is otherwise healthy does about a canary that has gone silent: it draws another, and gives
@@ -181,9 +225,10 @@ impl<'a> Judge<'a, '_> {
         if silent.is_empty() {
             return None;
         }
-        if living.len() < planned {
+        let left = living.len() + self.standings.waiting.len();
+        if left < planned {
             let Widening { size, among } = self.widening(BitSet::default())?;
-            let size = size.min(self.size(self.scene.stages.len() - 1)? + planned - living.len());
+            let size = size.min(self.size(self.scene.stages.len() - 1)? + planned - left);
             return Some(Verdict::TossAgain(Widening { size, among }));
         }
         let soaked = living.iter().filter(|it| it.has_soaked).count();
@@ -232,7 +277,7 @@ impl<'a> Judge<'a, '_> {
 
     /// Whether most staged boats are down, and they are not just two among more, which may be captured.
     fn most_are_down(&self) -> bool {
-        let staged = self.standings.staged.len();
+        let staged = self.standings.staged.len() + self.standings.waiting.len();
         self.standings.down() >= (staged / 2 + 1).max(FEWEST_ACCUSING.min(staged))
             && !self.standings.others_show_weather()
     }
@@ -260,7 +305,10 @@ impl<'a> Judge<'a, '_> {
     }
 
     fn needed_to_pass(&self) -> Vec<&'a Boat<'a>> {
-        if self.scene.case.has_passed || self.since_arrival_s() < self.scene.plan.soak_s {
+        if self.scene.case.has_passed
+            || self.awaits_a_moment
+            || self.since_arrival_s() < self.scene.plan.soak_s
+        {
             return Vec::new();
         }
         let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
@@ -290,8 +338,11 @@ impl<'a> Judge<'a, '_> {
     }
 
     /// How long ago the newest stage should have passed, counted from when half of its boats that are heard switched.
-    /// A stage whose boats are heard, and are still waiting for the release, is not late.
+    /// A stage whose boats are heard, and are still waiting for the release or for a safe moment, is not late.
     fn late_s(&self) -> u32 {
+        if self.awaits_a_moment {
+            return 0;
+        }
         let since_signed_s = self.since_signed_s();
         let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
             Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
@@ -302,7 +353,8 @@ impl<'a> Judge<'a, '_> {
         ran.sort_unstable();
         let turns_s = self.scene.plan.turns_s(self.scene.plan.lots.turns.len());
         let due_s = self.scene.plan.soak_s.saturating_add(turns_s);
-        ran.get(ran.len() / 2).unwrap_or(&since_signed_s).saturating_sub(due_s)
+        let since_the_wait_s = self.standings.since_the_wait_s(self.checkup.pinned()).unwrap_or(u32::MAX);
+        since_the_wait_s.min(*ran.get(ran.len() / 2).unwrap_or(&since_signed_s)).saturating_sub(due_s)
     }
 
     /// Whether most of the newest stage's boats have run the release for a turn, so that their tosses are in.
@@ -345,6 +397,14 @@ impl<'a> Judge<'a, '_> {
             && (!is_over || matches!(reason, Reason::Doubt(_)))
         {
             return Some(Alert::Stuck(reason.clone()));
+        }
+        match verdict {
+            Verdict::Wait(Reason::Doubt(_)) if self.has_stalled() => return Some(Alert::NoneCanSwitch),
+            Verdict::Wait(Reason::Moment) if self.needs_the_waiting() => return Some(Alert::NoneCanSwitch),
+            Verdict::Wait(Reason::Moment) if !is_over && self.since_signed_s() >= LONGEST_WAIT_S => {
+                return Some(Alert::Stuck(Reason::Moment));
+            }
+            _ => {}
         }
         let enough = (self.tally.staged / 100).max(FEWEST_ACCUSING).min(self.tally.staged / 2 + 1);
         let fallen: Vec<_> = self.standings.long_fallen().map(|boat| boat.id).collect();

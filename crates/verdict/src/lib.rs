@@ -5,7 +5,7 @@
 //! not know the lot, so among eight boats it strikes the drawn one a time in eight. A sick release always does.
 //!
 //! Each boat keeps a [`Logbook`], and puts its [`Measurements`] in its reports. Shore passes the latest of each boat to
-//! [`judge()`], which remembers nothing between calls but the [`Shortfall`]s that shore hands back to it.
+//! [`judge()`], which remembers nothing between calls but the [`Shortfall`]s and [`Prelude`]s that shore hands back to it.
 
 mod beside;
 mod case;
@@ -24,12 +24,14 @@ mod neighbours;
 mod odds;
 mod plain;
 mod plan;
+mod prelude;
 mod probe;
 mod rebase;
 mod sentences;
 mod shortfall;
 mod standing;
 mod step_back;
+mod waiting;
 
 pub use case::{Boat, Case, Runs};
 pub use constants::MOST_TOSSES;
@@ -41,5 +43,6 @@ pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;
 pub use plan::{Better, Clock, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
+pub use prelude::Prelude;
 pub use shortfall::Shortfall;
 pub use step_back::{StepBack, Trials};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Clock, MOST_METRICS, Metric, Plan,
-    constants::{LONGEST_SLOT_S, SLOTS, STAY_SLOTS, WINDOW_SLOTS},
+    constants::{LONGEST_SLOT_S, PRELUDE_SLOTS, SLOTS, STAY_SLOTS, WINDOW_SLOTS},
     odds::is_beyond_noise,
 };
 
@@ -51,7 +51,8 @@ pub(crate) struct Tag([u8; 2]);
 pub(crate) struct SinceStage {
     pub stage: Tag,
     /// How long after the stage was signed the boat heard of it, and so took its baseline. The highest value says
-    /// that the baseline is [of another version](Self::is_of_another_version).
+    /// that the baseline is [of another version](Self::is_of_another_version). For a switch that was put off, this is
+    /// instead the [mark](Self::mark_of) of when its baseline ends.
     pub minutes_late: u8,
     /// Whether the boat kept having faults in the minutes before.
     pub had_faults: bool,
@@ -83,6 +84,16 @@ impl Tag {
         Self::of_stage(Clock(signed_at.0 ^ 0x8000))
     }
 
+    /// Names, in the same way, a boat's levels just before a switch that `may_switch` had put off.
+    pub fn of_put_off(signed_at: Clock) -> Self {
+        Self::of_stage(Clock(signed_at.0 ^ 0xc000))
+    }
+
+    /// Names the levels in the [prelude](crate::Prelude) that ends then. Only shore has those.
+    pub fn of_prelude(end: i64) -> Self {
+        Self::of_stage(Clock(end as u32))
+    }
+
     /// The 32-bit FNV-1a hash of the name, folded in half.
     pub fn of_metric(name: &str) -> Self {
         let hash = name
@@ -92,8 +103,16 @@ impl Tag {
     }
 }
 
+/// The level of each metric.
+type Levels = [(Tag, f64)];
+
 impl SinceStage {
     pub const ANOTHER_VERSION: u8 = u8::MAX;
+
+    /// Tells a second on shore's clock from those of the four minutes around it.
+    pub fn mark_of(time: i64) -> u8 {
+        time.rem_euclid(Self::ANOTHER_VERSION.into()) as u8
+    }
 
     /// The minutes from the stage to the baseline, if the report says.
     pub fn date(&self) -> Option<u8> {
@@ -200,6 +219,53 @@ impl Measurements {
             let mut baselines = values(&series.baselines);
             baselines[index] = Some(value);
             *series = Series::new(metric, &baselines, &values(&series.slots)).expect("it has a value");
+        }
+    }
+
+    /// Whether `may_switch` has put off the boat's switch to the release of the stage that was signed then.
+    pub(crate) fn was_put_off(&self, signed_at: Clock) -> bool {
+        self.since(Tag::of_put_off(signed_at)).is_some()
+    }
+
+    /// Names the baseline that the boat's own fall is measured from, if that stage is the first to include it.
+    pub(crate) fn own_baseline(&self, signed_at: Clock) -> Tag {
+        let (first, second) = (Tag::of_stage(signed_at), Tag::of_put_off(signed_at));
+        let is_replaced = self.series.iter().any(|it| self.before(it.metric, second).is_some())
+            && self.since(first).is_some_and(|it| !it.is_of_another_version());
+        if is_replaced { second } else { first }
+    }
+
+    /// The span of the baseline that the boat took before a switch that was put off, if that switch was its last load.
+    pub(crate) fn prelude(&self, signed_at: Clock) -> Option<Range<i64>> {
+        let second = Tag::of_put_off(signed_at);
+        let is_last_load = self.ran_s.abs_diff(self.loaded_s.into()) <= 1;
+        let since = self.since(second).filter(|_| is_last_load && self.own_baseline(signed_at) == second)?;
+        let mut ends = (self.loaded_at() - self.slot_s() - 1..=self.loaded_at() + 1).rev();
+        let end = ends.find(|&end| SinceStage::mark_of(end) == since.minutes_late)?;
+        Some(end - i64::from(PRELUDE_SLOTS) * self.slot_s()..end)
+    }
+
+    /// The mean of a metric over a span, if the boat measured it throughout, and on one version.
+    pub(crate) fn level_in(&self, metric: Tag, span: &Range<i64>) -> Option<f64> {
+        let is_covered = span.end <= self.end() && self.covers(span) || self.covered_earlier(metric, span);
+        self.mean(metric, span.clone()).filter(|_| is_covered && !self.has_a_gap(metric, span))
+    }
+
+    /// Adds baselines, each with its name, the length of its span, and its levels.
+    pub(crate) fn add_baselines(&mut self, added: &[(Tag, i64, &Levels)]) {
+        self.stages.extend(added.iter().map(|&(stage, length_s, _)| {
+            let measured_s = length_s.try_into().unwrap_or(u8::MAX);
+            SinceStage { stage, minutes_late: 0, had_faults: false, crashes: 0, measured_s }
+        }));
+        for series in &mut self.series {
+            let values = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| series.value(byte)));
+            let level = |levels: &Levels| levels.iter().find(|it| it.0 == series.metric).map(|it| it.1);
+            let baselines =
+                [values(&series.baselines), added.iter().map(|it| level(it.2)).collect()].concat();
+            match Series::new(series.metric, &baselines, &values(&series.slots)) {
+                Some(longer) => *series = longer,
+                None => series.baselines.resize(baselines.len(), Series::NO_VALUE),
+            }
         }
     }
 

@@ -229,8 +229,9 @@ impl<'a> Standings<'a> {
         let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
         let mut others = [self.others.clone(), boats(&waiting)].concat();
         others.retain(&is_on_time);
-        // One boat may be captured, so it decides only a stage that has no other, even on hold.
-        let most = (self.present().count() / 2 + 1).max((self.staged.len() + self.on_hold).min(2));
+        // One boat may be captured, so it decides only a stage that has no other, even on hold or waiting.
+        let most =
+            (self.strength() / 2 + 1).max((self.staged.len() + self.on_hold + self.waiting.len()).min(2));
         let mut sides = Vec::new();
         let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
         if others.is_empty() && !self.others.is_empty() {
@@ -270,7 +271,7 @@ impl<'a> Standings<'a> {
             switched.iter().copied().partition(|it| f64::from(self.ran_by_now_s(it.boat)) >= age_s);
         later.retain(|it| is_on_time(&it.boat));
         if !later.is_empty() {
-            let half = self.present().count().div_ceil(2).max(FEWEST_ACCUSING).min(most);
+            let half = self.strength().div_ceil(2).max(FEWEST_ACCUSING).min(most);
             sides.push(self.side(&earlier, half, [others, boats(&later)].concat(), counts));
         }
         sides
@@ -369,9 +370,23 @@ impl<'a> Standings<'a> {
         let is_in_reach = newest.end - span.start <= SLOTS as i64 * slot_s;
         Some(Yardstick {
             subject,
-            stage: self.scene.tag(stage),
+            stage: self
+                .first_prelude(sides)
+                .filter(|_| subject.fault().is_none())
+                .unwrap_or(self.scene.tag(stage)),
             span: if is_in_reach { span } else { newest },
         })
+    }
+
+    /// Names the levels from before the first of the fallen boats switched, if most of those had waited for a safe moment,
+    /// and shore has such levels of both sides.
+    fn first_prelude(&self, sides: &Sides<'a, '_>) -> Option<Tag> {
+        let fallen = || sides.fallen.iter().map(|it| it.boat);
+        let put_off = || fallen().filter_map(|boat| Some((self.scene.prelude(boat.id)?, boat.id)));
+        let (_, first) = put_off().min().filter(|_| 2 * put_off().count() > sides.fallen.len())?;
+        self.scene
+            .shared_prelude(first, fallen())
+            .and(self.scene.shared_prelude(first, sides.others.iter().copied()))
     }
 
     /// Whether the boat is down with faults of another kind than the `subject`, and that is still known.
@@ -409,19 +424,26 @@ impl<'a> Standings<'a> {
     /// Whether the boats that are not staged have fallen about as often as those that are, in the same way and about as
     /// far. This spares a recall or an alert, and passes no stage. One boat's word is not enough, since it may be captured.
     pub fn others_show_weather(&self) -> bool {
-        let latest = |boat: &Boat, subject: Subject, stage: usize| {
+        let latest = |boat: &Boat, subject: Subject, since: Tag| {
             let heard = boat.measurements?;
-            fall_in(subject, heard, self.scene.tag(stage), stay(subject, heard.end(), heard.slot_s()))
+            fall_in(subject, heard, since, stay(subject, heard.end(), heard.slot_s()))
         };
+        let own = |it: &Staged| {
+            Some(it.boat.measurements?.own_baseline(self.scene.stages[it.stage].plan.signed_at))
+        };
+        let fallen = self.staged.iter().filter(|it| it.fall.is_some());
+        let preludes = fallen.filter_map(|it| Some(self.scene.prelude(it.boat.id)?.1));
+        let starts =
+            BTreeSet::from_iter((0..self.scene.stages.len()).map(|it| self.scene.tag(it)).chain(preludes));
         let usual_fall = |subject: Subject<'a>| {
             let fallen = self.staged.iter().filter(|it| it.fall.is_some_and(|fall| fall.subject == subject));
-            let changes: Vec<_> = fallen.filter_map(|it| latest(it.boat, subject, it.stage)).collect();
+            let changes: Vec<_> = fallen.filter_map(|it| latest(it.boat, subject, own(it)?)).collect();
             (!changes.is_empty()).then(|| (subject, Change::median(&changes)))
         };
         let falls: Vec<_> = Subject::all(self.scene.plan).filter_map(usual_fall).collect();
         let fell_alike = |boat: &&&Boat| {
             falls.iter().any(|&(subject, staged)| {
-                let mut own = (0..self.scene.stages.len()).filter_map(|stage| latest(boat, subject, stage));
+                let mut own = starts.iter().filter_map(|&since| latest(boat, subject, since));
                 own.any(|change| !is_steady(subject, change, staged))
             })
         };

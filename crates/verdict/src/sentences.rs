@@ -59,6 +59,7 @@ impl Display for Reason {
                 f.write_str("too few of the stage's boats have run the release for the whole soak")
             }
             Self::Pinned => f.write_str("a pinned boat has not run the release for the whole soak"),
+            Self::Moment => f.write_str("staged boats are waiting for a safe moment to switch"),
             Self::Unheard => {
                 f.write_str("too few of the boats that the verdict needs have been heard lately")
             }
@@ -77,6 +78,9 @@ impl Display for Alert {
             |count: usize| if count == 1 { "1 boat has".to_owned() } else { format!("{count} boats have") };
         match self {
             Self::Stuck(reason) => write!(f, "the stage is overdue: {reason}"),
+            Self::NoneCanSwitch => f.write_str(
+                "the boats that have switched leave a doubt, and those that could settle it are waiting for a safe moment",
+            ),
             Self::Fallen(fallen) => write!(
                 f,
                 "{} got worse on the release, and shore cannot tell whether the release is the cause",

@@ -1,7 +1,7 @@
 //! Remembers the staged boats that did clearly worse than all their neighbours.
 //!
 //! A storm can take the neighbours down to the level of a sick boat, and a report reaches back only a few minutes. After
-//! that the reports are those of a good release in a storm, so this is the one thing that shore carries from look to look.
+//! that the reports are those of a good release in a storm, so shore carries this from look to look.
 
 use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
@@ -55,7 +55,8 @@ pub fn shortfalls(standings: &Standings, neighbours: &Neighbours) -> Vec<Shortfa
 fn lag(standings: &Standings, neighbours: &Neighbours, staged: &Staged, metric: &Metric) -> Option<f64> {
     let (scene, subject) = (standings.scene, Subject::of(metric));
     let heard = staged.boat.measurements.filter(|_| staged.boat.runs == Runs::This)?;
-    let (span, stage) = (heard.last(SHORTFALL_SLOTS), scene.tag(staged.stage));
+    let since = neighbours.common_start(staged.boat, staged.stage);
+    let (span, stage) = (heard.last(SHORTFALL_SLOTS), since.tag(scene));
     // The boats that the last stage holds back are too few to share the weather of every other.
     if scene.is_last() || scene.fresh(staged.boat).is_none() || !heard.covers(&span) {
         return None;
@@ -67,7 +68,7 @@ fn lag(standings: &Standings, neighbours: &Neighbours, staged: &Staged, metric: 
             let is_ahead = staged.is_shown_fallen() || metric.gain(own.now, other.now) >= 1.0;
             Some(subject.gain(other) - subject.gain(own)).filter(|&lead| is_ahead && lead >= 1.0)
         };
-        let others = neighbours.changes(staged.boat, subject, staged.stage, half);
+        let others = neighbours.changes(staged.boat, subject, since, half);
         let leads: Gains = others.map(lead).collect::<Option<_>>()?;
         leads.iter().copied().reduce(f64::min).filter(|_| leads.len() >= WITNESSES)
     };

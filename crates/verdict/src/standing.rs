@@ -19,6 +19,8 @@ pub struct Standings<'a> {
     pub others: Vec<&'a Boat<'a>>,
     /// The staged boats that were last heard on a rolled-back version.
     pub unknown: Vec<&'a Boat<'a>>,
+    /// The staged boats that wait for a safe moment.
+    pub waiting: Vec<&'a Boat<'a>>,
     /// How many staged boats run a newer version.
     pub moved_on: usize,
     /// How many of those may have soaked this one well first.
@@ -57,11 +59,13 @@ impl<'a> Standings<'a> {
         };
         let (unknown, moved_on) = (staged_on(Runs::Unknown).collect(), staged_on(Runs::Newer).count());
         let left_well = staged_on(Runs::Newer).filter(|boat| scene.left_after_a_good_soak(boat)).count();
+        let waiting = staged_on(Runs::Waiting).collect();
         let mut standings = Self {
             scene,
             staged: Vec::new(),
             others: Vec::new(),
             unknown,
+            waiting,
             moved_on,
             left_well,
             on_hold: staged_on(Runs::Held).count(),
@@ -102,7 +106,7 @@ impl<'a> Standings<'a> {
 
     pub fn tally(&self) -> Tally {
         let ids = |test: fn(&&Staged) -> bool| self.staged.iter().filter(test).map(|it| it.boat.id);
-        let staged = self.staged.len() + self.unknown.len();
+        let staged = self.staged.len() + self.unknown.len() + self.waiting.len();
         let others_fallen = self.others.iter().filter(|boat| self.falls_of(boat).any(Fall::is_shown));
         Tally {
             staged,
@@ -112,6 +116,7 @@ impl<'a> Standings<'a> {
                 .chain(self.unknown.iter().map(|boat| boat.id))
                 .collect(),
             lost: ids(|it| it.fall.is_some_and(|it| it.subject == Subject::Fault(Fault::Silence))).collect(),
+            waiting: self.waiting.len(),
             others: self.others.len(),
             others_fallen: others_fallen.map(|boat| boat.id).collect(),
             excused: self.scene.case.boats.len() - staged - self.others.len(),
@@ -139,6 +144,12 @@ impl<'a> Standings<'a> {
     /// How many staged boats were last heard on a newer version, be it live or rolled back.
     pub fn elsewhere(&self) -> usize {
         self.moved_on + self.unknown.len()
+    }
+
+    /// How many staged boats are present, with those that wait for a safe moment. Captured boats need not wait, so the few
+    /// that have switched are not most of a stage.
+    pub fn strength(&self) -> usize {
+        self.present().count() + self.waiting.len()
     }
 
     /// How many staged boats have fallen, or begun to.
@@ -211,21 +222,22 @@ impl<'a> Fall<'a> {
 
     /// The first of these subjects in which the boat is down at the end of its report.
     fn of(boat: &Measurements, signed_at: Clock, subjects: &[Subject<'a>]) -> Option<Self> {
+        let stage = boat.own_baseline(signed_at);
+        let exposed_s =
+            if stage == Tag::of_stage(signed_at) { boat.until.since(signed_at) } else { boat.ran_s };
         subjects.iter().find_map(|&subject| {
             let span = stay(subject, boat.end(), boat.slot_s());
             let window_s = (span.end - span.start) as u32;
-            let change = fall_in(subject, boat, Tag::of_stage(signed_at), span)?;
+            let change = fall_in(subject, boat, stage, span)?;
             let at_s = match (subject, boat.fell_at_s) {
                 (Subject::Metric(..), Some(at_s)) => at_s,
-                (Subject::Fault(_), _) if boat.since(Tag::of_stage(signed_at))?.had_faults => 0,
+                (Subject::Fault(_), _) if boat.since(stage)?.had_faults => 0,
                 // Crashes are only counted, so the first is taken to have come after their mean interval.
-                (Subject::Fault(Fault::Crashes), _) => {
-                    (boat.until.since(signed_at) / (change.now as u32 + 1)).max(1)
-                }
+                (Subject::Fault(Fault::Crashes), _) => (exposed_s / (change.now as u32 + 1)).max(1),
                 _ => boat.ran_s.saturating_sub(window_s).max(1),
             };
             let is_slight = match subject {
-                Subject::Metric(_, metric) => !boat.stands_out(metric, Tag::of_stage(signed_at)),
+                Subject::Metric(_, metric) => !boat.stands_out(metric, stage),
                 Subject::Fault(fault) => fault == Fault::Recent && change.now < 2.0 * FAULTS_IN_A_FALL,
             };
             Some(Self { subject, at_s, is_slight })

@@ -115,6 +115,7 @@ impl Station {
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
             radios: vec![RadioSetup::new(RadioNumber::FIRST, Radio { kind, bits_per_second: 2_000_000, share }, &Default::default()).unwrap()],
+            may_switch: Vec::new(),
             sample_every: Default::default(),
             retention: Retention::BOAT,
             seed: 1,

@@ -95,6 +95,7 @@ impl Request {
                 Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens | Order::Vouch,
             ) => Some(Role::Admin),
             Self::Order(Order::ResolveClone(_)) => Some(Role::Admin),
+            Self::Order(Order::Waive(..)) => Some(Role::Admin),
             Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,

@@ -25,6 +25,9 @@ pub struct Boat<'a> {
     pub labels: Option<String>,
     staged: bool,
     pub state: String,
+    /// How long it has waited for a safe moment, if it does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waited: Option<String>,
     /// Why the boat is stuck.
     pub why: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -94,6 +97,7 @@ impl<'a> Boat<'a> {
             } else {
                 state
             },
+            waited: super::moment::of_boat(view),
             why: diagnosis::why(view),
             radio_trouble: radios::of_boat(view),
             tone: Tone::Unheard,

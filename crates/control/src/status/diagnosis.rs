@@ -20,10 +20,16 @@ pub fn why(boat: &BoatView) -> Option<String> {
         .then(|| format!("its daemon has restarted {} times in a row", diagnosis.short_runs));
     let silence = (boat.is_lost)
         .then(|| format!("silent for {}, and its neighbours have lost it too", words::span(boat.quiet_s)));
-    let reasons: Vec<_> = [silence, disk, restarts, diagnosis.failure.as_ref().map(ToString::to_string)]
-        .into_iter()
-        .flatten()
-        .collect();
+    let reasons: Vec<_> = [
+        silence,
+        disk,
+        restarts,
+        super::moment::trouble(boat),
+        diagnosis.failure.as_ref().map(ToString::to_string),
+    ]
+    .into_iter()
+    .flatten()
+    .collect();
     (!reasons.is_empty()).then(|| reasons.join("; "))
 }
 

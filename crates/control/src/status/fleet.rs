@@ -84,7 +84,11 @@ impl Display for Boats<'_> {
                 f,
                 "\n{name:width$}  {heard:>10}  {daemon:>6}  {hops:>4}  {held:>4}  {score:>6}  {state}"
             )?;
-            boat.why.iter().chain(&boat.radio_trouble).try_for_each(|why| write!(f, "; {why}"))?;
+            boat.waited
+                .iter()
+                .chain(&boat.why)
+                .chain(&boat.radio_trouble)
+                .try_for_each(|why| write!(f, "; {why}"))?;
             super::instructions::of_boat(boat.view).try_for_each(|text| write!(f, "; {text}"))?;
             boat.labels.iter().try_for_each(|labels| write!(f, " [{labels}]"))?;
         }

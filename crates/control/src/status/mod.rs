@@ -8,6 +8,7 @@ mod headline;
 mod health;
 pub mod held_back;
 mod instructions;
+mod moment;
 pub mod news;
 pub mod no_model;
 mod offers;
@@ -115,6 +116,7 @@ impl fmt::Display for StationStatus {
         if status.held_for_s > 0 {
             writeln!(f, "Activation is held for another {} s.", status.held_for_s)?;
         }
+        moment::aboard(status.may_switch).iter().try_for_each(|line| writeln!(f, "{line}"))?;
         if let Some(error) = &status.second_place_error {
             writeln!(f, "Its second place cannot be used: {error}.")?;
         }

@@ -40,6 +40,7 @@ pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
         let next = next.filter(|_| is_current && facts.fleet.recovered);
         offers.extend(next.map(|next| promote(facts, rollout.version, next)));
     }
+    offers.extend(waive(facts).filter(|_| is_current && facts.fleet.recovered));
     offers.extend(rollbacks(facts, subject.version, is_current));
     offers
 }
@@ -91,6 +92,26 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
         warning: None,
         order: Order::PromoteAsShown(Shown { version, percent, verdict }),
     }
+}
+
+/// A boat whose command says no has a reason, so only those on which it keeps failing are offered.
+fn waive(facts: &Facts) -> Option<Offer> {
+    let version = facts.fleet.trial.as_ref()?.version;
+    let failing =
+        facts.fleet.boats.iter().filter(|it| it.staged && it.may_switch.is_failing() && !it.is_waived);
+    let names = Some(Vec::from_iter(failing.map(|boat| boat.name.clone()))).filter(|it| !it.is_empty())?;
+    Some(Offer {
+        version,
+        label: format!("Waive on {}", words::boats(names.len())),
+        tone: None,
+        question: format!("Let {} switch to version {version} without asking?", words::boats(names.len())),
+        consequence: format!(
+            "`may_switch` keeps failing on {}. This cannot be undone. It needs an admin's token, or `driftnet waive` at shore.",
+            words::names(names.iter().map(String::as_str))
+        ),
+        warning: Some("They switch as soon as they hear of it, even in the middle of a survey line."),
+        order: Order::Waive(version, names),
+    })
 }
 
 /// Every live version that boats run has a button. It is red if the operator is advised to roll that version back, or else

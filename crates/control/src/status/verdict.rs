@@ -94,6 +94,10 @@ fn summary(finding: &Finding) -> String {
         Verdict::Sick => "sick".into(),
         _ if finding.alert => format!("ALERT: {reason}; you must decide"),
         Verdict::Healthy => "healthy".into(),
+        Verdict::NotEnoughEvidence(Doubt::Soaking) if finding.evidence.waiting > 0 => {
+            let (waiting, staged) = (finding.evidence.waiting, finding.evidence.included);
+            format!("not enough evidence ({waiting} of {staged} staged boats have yet to find a safe moment)")
+        }
         Verdict::NotEnoughEvidence(Doubt::Soaking) => {
             "not enough evidence (the soak is not covered yet)".into()
         }

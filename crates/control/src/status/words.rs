@@ -45,6 +45,7 @@ pub fn version_of(entry: &Entry) -> Option<Version> {
         | TookIn(_)
         | CannotSign(_)
         | Retried { .. }
+        | Waived { .. }
         | Judged { .. }
         | PastVerdict(_)
         | RolledBack { .. }
@@ -119,6 +120,9 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Retried { boats, by } => {
             format!("{boats} of the boats told to try again by {}", author(by))
         }
+        AuditAction::Waived { boats: waived, by } => {
+            format!("`may_switch` waived on {} by {}", boats(waived.len()), author(by))
+        }
         AuditAction::Held { whom, hold, .. } if hold.length_s == 0 => format!("ended the hold of {whom}"),
         AuditAction::Held { whom, hold, .. } => {
             format!("put {whom} on hold for {}", span(hold.length_s.into()))
@@ -178,6 +182,7 @@ pub(super) fn remedy(alert: &Alert) -> &'static str {
         Alert::Cloned { .. } => {
             "Enrol one under a name of its own, and then give `driftnet resolve-clone` this name. If one is not yours, revoke the boat"
         }
+        Alert::MaySwitchFails => "Mend it with a config release, or give `driftnet waive` for those boats",
         Alert::Split => "See “The fleet has split” in the runbook",
         Alert::UnknownBoats => {
             "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
@@ -215,6 +220,7 @@ pub(super) fn trouble(alert: &Alert) -> String {
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
         Alert::Cloned { name, .. } => format!("two boats have run as {name}"),
+        Alert::MaySwitchFails => "some boats cannot switch, since their `may_switch` keeps failing".into(),
         Alert::Split => "some boats follow amendments that contradict shore's, and may get no release".into(),
         Alert::UnknownBoats => "shore has heard of boats that its roster lacks, and cannot watch them".into(),
     }
@@ -237,6 +243,9 @@ pub fn state(boat: &BoatView, is_without_model: bool) -> String {
         Some(Waiting::Downloading) => format!(", downloading {newest}"),
         Some(Waiting::NoStage) => format!(", waiting for a stage of {newest}"),
         Some(Waiting::Installing) => format!(", installing {newest}"),
+        Some(Waiting::Held) if boat.may_switch.is_waiting() => {
+            format!(", waiting for a safe moment to switch to {newest}")
+        }
         Some(Waiting::Held) => format!(", holding off {newest}"),
         Some(Waiting::Turn) => format!(", waiting for its turn to switch to {newest}"),
         Some(Waiting::Shore) => ", upgrading, and waiting for shore's answer".into(),

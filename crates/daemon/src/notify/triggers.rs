@@ -292,6 +292,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::Stuck(_)
             | Alert::UnknownBoats
             | Alert::Split
+            | Alert::MaySwitchFails
             | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::UnrecordedRollback(_)) => Kind::Recalled,
@@ -350,6 +351,8 @@ mod tests {
             let name = format!("b{number}");
             let (report, no_model) = (Some(report), waiting.is_some());
             BoatView {
+                may_switch: Default::default(),
+                is_waived: false,
                 hold: None,
                 hold_order: None,
                 is_off_track: false,

@@ -43,6 +43,8 @@ use crate::{
 
 /// In a deputy's tag, this comes before the milliseconds at which it is due.
 const DEPUTY: &str = "Deputy ";
+/// The exit status with which `may_switch` says no, as `test` and `grep` do. Any higher one is a failure.
+const NOT_NOW: u8 = 1;
 
 /// The protocol loop's handle on the thread that runs the commands.
 pub struct HookRunner {
@@ -54,6 +56,8 @@ pub struct HookRunner {
     serial: u64,
     running: Option<Running>,
     began: Instant,
+    /// How `may_switch` last ended, unless that was a yes. It runs every few seconds, so only a change is logged.
+    last_not_now: Option<Answer>,
 }
 
 struct Running {
@@ -118,7 +122,16 @@ impl HookRunner {
         let runner = HookThread { names: record.names_with(boat), ..HookThread::new(config, boat) };
         spawn_thread("detector", move || runner.serve(queue, &post))?;
         let (track, commands, record) = (config.track, config.detector.clone(), record.clone());
-        Ok(Self { track, commands, record, tasks, serial: 0, running: None, began: Instant::now() })
+        Ok(Self {
+            track,
+            commands,
+            record,
+            tasks,
+            serial: 0,
+            running: None,
+            began: Instant::now(),
+            last_not_now: None,
+        })
     }
 
     pub fn commands(&self) -> &config::Detector {
@@ -184,6 +197,9 @@ impl HookRunner {
     /// The answer for the node, unless the command was aborted.
     pub fn finish(&mut self, exit: &Exit) -> Option<Answer> {
         self.running.take_if(|_| exit.serial == self.serial)?;
+        if exit.call.hook == Hook::MaySwitch {
+            return Some(self.read_may_switch(exit));
+        }
         if exit.call.hook.loads() {
             let working =
                 if exit.result.is_ok() { self.controls() } else { self.record.commands(self.track) };
@@ -192,6 +208,18 @@ impl HookRunner {
         let Err(failure) = &exit.result else { return Some(Answer::Passed) };
         complain(&exit.call, &failure.to_string());
         Some(failure.answer())
+    }
+
+    fn read_may_switch(&mut self, Exit { call, result, .. }: &Exit) -> Answer {
+        let Err(failure) = result else {
+            self.last_not_now = None;
+            return Answer::Passed;
+        };
+        let answer = if failure.exit_status == Some(NOT_NOW) { Answer::Failed } else { Answer::DidNotRun };
+        if self.last_not_now.replace(answer) != Some(answer) && answer == Answer::DidNotRun {
+            complain(call, &failure.to_string());
+        }
+        answer
     }
 }
 

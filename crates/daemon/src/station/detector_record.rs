@@ -228,7 +228,7 @@ impl DetectorRecord {
         } else if state.inherited(track).is_some() {
             *state.entries.unended.entry(track).or_default() += 1;
         }
-        let given = commands.map(|it| state.with_source(track, it));
+        let given = commands.map(|it| state.with_source(track, it.as_recorded()));
         let proven = state.entries.commands.entry(track).or_default();
         state.entries.unproven.remove(&track);
         match given {

@@ -114,8 +114,10 @@ fn serve(
 /// The failure that is worth telling once this command has ended.
 fn after(last: Option<HookFailure>, call: &DetectorCall, failed: Option<Failure>) -> Option<HookFailure> {
     let &DetectorCall { hook, version, .. } = call;
-    // `health` runs all the time, and must not hide why a version did not load.
-    if hook == Hook::Health && last.as_ref().is_some_and(|last| last.hook != Hook::Health) {
+    // `health` runs all the time, and must not hide why a version did not load. The node tells of `may_switch` itself.
+    if hook == Hook::MaySwitch
+        || hook == Hook::Health && last.as_ref().is_some_and(|last| last.hook != Hook::Health)
+    {
         return last;
     }
     let Some(Failure { exit_status, line, .. }) = failed else {

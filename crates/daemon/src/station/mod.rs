@@ -249,6 +249,12 @@ fn settings(
             .filter_map(|(&track, it)| it.health.as_ref().and(Some((track, it.health_every))))
             .chain(own_tracks::KINDS.map(|kind| (own_tracks::track_of(kind), config.detector.health_every)))
             .collect(),
+        may_switch: config
+            .tracks
+            .iter()
+            .filter(|(_, it)| it.may_switch.is_some())
+            .map(|(&track, _)| track)
+            .collect(),
         retention: config.disk.retention(retention),
         seed: getrandom::u64()?,
     };

@@ -187,6 +187,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("shore", count(|alert| matches!(alert, Alert::Shore { .. }))),
         ("unknown_boats", count(|alert| *alert == Alert::UnknownBoats)),
         ("split", count(|alert| *alert == Alert::Split)),
+        ("may_switch_fails", count(|alert| *alert == Alert::MaySwitchFails)),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
     ];
     out.gauges("alerts", "What needs the operator. `driftnet status` says more", "reason", reasons);
@@ -218,6 +219,10 @@ fn boats(out: &mut Metrics, fleet: &FleetView, boats: &[Boat]) {
     out.gauge("fleet_refusing", "Boats that cannot load the version on trial", refusing as u64);
     out.gauges("fleet_running", "Boats, by the version that they last reported", "version", running);
     out.gauges("fleet_waiting", "Boats, by why they do not run the newest version", "reason", waiting);
+    let waits = || fleet.boats.iter().filter_map(|boat| boat.may_switch.waited_s());
+    out.gauge("fleet_awaiting_moment", "Boats whose `may_switch` puts a switch off", waits().count() as u64);
+    let longest = u64::from(waits().max().unwrap_or(0));
+    out.gauge("fleet_longest_wait_seconds", "The longest such wait that a boat has reported", longest);
 }
 
 fn troubles(out: &mut Metrics, fleet: &FleetView) {

@@ -43,6 +43,7 @@ mod timers;
 mod token;
 mod vouch;
 mod wait;
+mod waive;
 
 use std::{
     path::{Path, PathBuf},
@@ -110,6 +111,8 @@ enum Command {
     Rollback(stage::Rollback),
     /// Order boats to try once more a version that they could not load
     Retry(retry::Retry),
+    /// Let boats switch to a version without asking their `may_switch` command
+    Waive(waive::Waive),
     /// Write a station's records and releases to a file, to carry by hand
     Export(export::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
@@ -205,6 +208,7 @@ impl Cli {
             Command::Stage(command) => command.run(format),
             Command::Rollback(command) => command.run(format),
             Command::Retry(command) => command.run(format),
+            Command::Waive(command) => command.run(format),
             Command::Rotate(command) => command.run(format),
             Command::Revoke(command) => command.run(format),
             Command::Reunite(command) => command.run(format),

@@ -1,6 +1,7 @@
 //! Whether the detector's commands can be run.
 //!
-//! `activate` and `stop` would interrupt the detector, so they are only read. `check` and `health` are run as well.
+//! `activate` and `stop` would interrupt the detector, and a yes from `may_switch` may pause the survey, so those are only
+//! read. `check` and `health` are run as well.
 
 use driftnet_daemon::{
     health_output::HealthOutput, shell::why_unrunnable, station::detector::try_on_current,
@@ -10,8 +11,9 @@ use driftnet_node::Hook;
 
 use super::{Findings, Grade, timers};
 
-const HOOKS: [(Hook, &str); 5] = [
+const HOOKS: [(Hook, &str); 6] = [
     (Hook::Check, "check"),
+    (Hook::MaySwitch, "may_switch"),
     (Hook::Activate, "activate"),
     (Hook::ActivateFolder, "activate_folder"),
     (Hook::Health, "health"),

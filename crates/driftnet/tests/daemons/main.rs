@@ -11,6 +11,7 @@ mod a_backup_is_whole;
 mod a_boat_answers_for_its_detectors;
 mod a_boat_needs_little_to_start;
 mod a_boat_steps_back;
+mod a_boat_switches_at_a_safe_moment;
 mod a_client_finds_a_shore;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;

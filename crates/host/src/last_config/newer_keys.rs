@@ -3,10 +3,19 @@
 //! That program refuses a config with a key that it does not know, and then turns to the copy. The launcher depends on it
 //! at every start. So the copy of such a config leaves those keys out, and has the whole text in comments.
 
-use toml::{Table, Value};
+use toml::Table;
 
-/// The keys that have come since version 0.3.0. One within a table is written as `table.key`.
-const NEWER_KEYS: &[&str] = &["radios", "radio.other_traffic", "radio.counters", "radio.gate"];
+/// The keys that have come since version 0.3.0. One within a table is written as `table.key`, and `*` is every table.
+const NEWER_KEYS: &[&str] = &[
+    "radios",
+    "radio.other_traffic",
+    "radio.counters",
+    "radio.gate",
+    "detector.may_switch",
+    "detector.may_switch_limit",
+    "tracks.*.may_switch",
+    "tracks.*.may_switch_limit",
+];
 /// Begins each line of the whole text.
 const MARK: &str = "#whole: ";
 
@@ -27,9 +36,8 @@ pub fn revealed(copy: String) -> String {
 
 fn remove(table: &mut Table, key: &str) {
     let Some((name, rest)) = key.split_once('.') else { return drop(table.remove(key)) };
-    if let Some(Value::Table(inner)) = table.get_mut(name) {
-        remove(inner, rest);
-    }
+    let named = table.iter_mut().filter(|(its_name, _)| name == "*" || name == *its_name);
+    named.filter_map(|(_, value)| value.as_table_mut()).for_each(|inner| remove(inner, rest));
 }
 
 #[cfg(test)]
@@ -44,6 +52,11 @@ mod tests {
 
         let whole = format!("{known}[radios.2]\nrate = '11Mbps'\n");
         assert_eq!(hidden(&whole).parse::<Table>(), known.parse());
+        assert_eq!(revealed(hidden(&whole)), whole);
+
+        let asks = "may_switch = 'true'\nmay_switch_limit = '1s'\n";
+        let whole = format!("{known}{asks}[tracks.sorter]\n{asks}");
+        assert_eq!(hidden(&whole).parse::<Table>(), format!("{known}[tracks.sorter]").parse());
         assert_eq!(revealed(hidden(&whole)), whole);
     }
 }

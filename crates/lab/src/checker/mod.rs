@@ -8,6 +8,7 @@ mod fallback;
 mod holds;
 mod integrity;
 mod log;
+mod moments;
 mod pauses;
 mod rollback;
 mod second;
@@ -61,7 +62,9 @@ fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
         |(shore, (t, what)): (&str, Breach)| Violation { promise: 4, boat: shore.into(), track, t, what };
     let mut violations = Vec::from_iter(holds::check_holdbacks(history).into_iter().map(of_shore));
     violations.extend(pauses::check(track, history));
+    let is_asked = moments::is_asked(history);
     for (&boat, log) in &boats {
+        let unasked = if is_asked { moments::check(log) } else { Vec::new() };
         let breaches = [
             integrity::check(log, &signed),
             [
@@ -70,7 +73,7 @@ fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
             ]
             .concat(),
             fallback::check(is_shore(history, boat), log),
-            [staging::check(boat, log, &signed), holds::check(log)].concat(),
+            [staging::check(boat, log, &signed), holds::check(log), unasked].concat(),
         ];
         for (promise, breaches) in (1..).zip(breaches) {
             violations.extend(breaches.into_iter().map(|(t, what)| Violation {

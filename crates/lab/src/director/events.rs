@@ -166,6 +166,16 @@ impl Director<'_> {
                 chosen.iter().try_for_each(|&at| fleet.misbehave(at, misbehaviour))?;
                 Happening::Detector { misbehaviour }
             }
+            Action::MaySwitch { reply, .. } => {
+                chosen.iter().try_for_each(|&at| fleet.set_reply(at, reply))?;
+                Happening::MaySwitch { reply }
+            }
+            Action::Waive { version, .. } => {
+                let order = Order::Waive(driftnet_release::Version(version), self.addressees(&chosen)?.names);
+                let given = self.give(index, fleet)?;
+                fleet.instruct(given, order)?;
+                Happening::Waive { version }
+            }
             Action::Weather { by, over, .. } => {
                 let over = over.unwrap_or(Span(0));
                 chosen.iter().try_for_each(|&at| fleet.set_weather(at, by, over.0))?;

@@ -30,6 +30,7 @@ use crate::{
     history::{Answer, Happening, Life, Line, of_track},
     misbehaviour::Misbehaviour,
     model::Model,
+    moment::Reply,
     radio::Media,
     report::{Ending, RadioFigures, Report},
     scenario::{SHORE, Scenario, Station, Version},
@@ -79,6 +80,11 @@ pub trait Fleet {
     /// Sets how the boat's detector takes the commands that begin from now on.
     fn misbehave(&mut self, _boat: Station, _misbehaviour: Misbehaviour) -> Result<()> {
         bail!("no host can reach another's detectors")
+    }
+
+    /// Sets what the boat's `may_switch` command does from now on.
+    fn set_reply(&mut self, _boat: Station, _reply: Reply) -> Result<()> {
+        bail!("only in `sim` have boats a `may_switch` command")
     }
 
     /// Orders shore to sign a stage. Shore itself says whom that includes.

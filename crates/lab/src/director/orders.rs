@@ -145,6 +145,7 @@ fn tells_of(entry: &Entry, order: &Action) -> bool {
     let version = match (&entry.action, order) {
         (AuditAction::Published { .. }, Action::Publish(release)) => release.version,
         (AuditAction::Began(_), Action::Rollout { version, .. })
+        | (AuditAction::Waived { .. }, Action::Waive { version, .. })
         | (AuditAction::Paused, Action::PauseRollout { version, .. })
         | (AuditAction::Resumed, Action::ResumeRollout { version, .. }) => *version,
         (

@@ -157,6 +157,7 @@ impl<'a> Processes<'a> {
             frame_key: self.operator.frame_key()?,
             radios: self.scenario.setups(station),
             sample_every: Default::default(),
+            may_switch: Vec::new(),
             retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,
         };

@@ -7,6 +7,7 @@ use super::{Boats, Point, RadioNumber, Selector, Version};
 use crate::{
     hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
+    moment::Reply,
     units::{Share, Shift, Size, Span},
 };
 
@@ -209,6 +210,16 @@ pub enum Action {
         boats: Boats,
         misbehaviour: Misbehaviour,
     },
+    /// If a scenario has this event, every boat has a `may_switch` command on every track.
+    MaySwitch {
+        boats: Boats,
+        reply: Reply,
+    },
+    Waive {
+        version: Version,
+        boats: Boats,
+        via: Option<Boats>,
+    },
 }
 
 /// The share of the fleet that a rollout leaves out of its last stage, and for how long.
@@ -285,6 +296,7 @@ impl Action {
             | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
             Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
+            Self::Waive { via, .. } => Some((via.as_ref(), false)),
             _ => None,
         }
     }
@@ -341,6 +353,8 @@ impl Action {
             | Self::ReadOnly { boats, .. }
             | Self::Writable { boats, .. }
             | Self::Detector { boats, .. }
+            | Self::MaySwitch { boats, .. }
+            | Self::Waive { boats, .. }
             | Self::FailDisk { boats, .. }
             | Self::Skew { boats, .. }
             | Self::Pause { boats }

@@ -108,6 +108,10 @@ impl Scenario {
                 ensure!((-1.0..=1.0).contains(by), "by must be from -1 to 1, since scores are from 0 to 1");
                 boats.iter().try_for_each(|boats| self.check_boats(boats, earlier))
             }
+            Action::Waive { version, boats, .. } => {
+                self.check_version(*version)?;
+                self.check_boats(boats, earlier)
+            }
             Action::Rollback { version, via } => {
                 self.check_version(*version)?;
                 via.iter().try_for_each(|via| self.check_boats(via, earlier))

@@ -28,6 +28,7 @@ use crate::{
     history::{Answer, Happening, Life},
     misbehaviour::Misbehaviour,
     model::Model,
+    moment::Reply,
     radio::{Arrival, Media, Radio},
     scenario::{RadioNumber, SHORE, Scenario, Station},
     sickness::Sickness,
@@ -333,6 +334,11 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn set_reply(&mut self, boat: Station, reply: Reply) -> Result<()> {
+        self.boats[boat].stand_in.reply = reply;
+        Ok(())
+    }
+
     fn stage(&mut self, given: Given, version: u32, percent: f64, step_back: bool) -> Result<()> {
         let watch = Watch { step_back, ..Watch::default() };
         let staging =
@@ -380,7 +386,8 @@ impl Fleet for SimFleet {
     }
 
     fn instruct(&mut self, given: Given, order: Order) -> Result<()> {
-        self.disturb(given.via).0.errands.add(Errand::Order(Default::default(), order), Some(given));
+        let track = order.version().map(|version| self.world.track_of(version.0)).unwrap_or_default();
+        self.disturb(given.via).0.errands.add(Errand::Order(track, order), Some(given));
         Ok(())
     }
 

@@ -11,17 +11,21 @@ use crate::{
     history::Happening,
     misbehaviour::{Misbehaviour, SLOWNESS},
     model::MODEL_FILE,
+    moment::Reply,
     scenario::Version,
     units::{Micros, SECOND},
 };
 
 /// The daemon's default `activate_limit`.
 const ACTIVATE_LIMIT: Micros = 20 * SECOND;
+/// And its default `may_switch_limit`.
+const MAY_SWITCH_LIMIT: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub(super) struct StandIn {
     /// `None` unless the scenario has named this boat's detector.
     pub misbehaviour: Option<Misbehaviour>,
+    pub reply: Reply,
     /// The versions that the detector fails to load.
     pub duds: Vec<Version>,
     /// What the detector has loaded on each track.
@@ -44,6 +48,16 @@ impl StandIn {
             (Hook::Stop, _) => return vec![(0, Work::Seen(track, Happening::Stopped)), answer(0, true)],
             (Hook::Check, Misbehaviour::Spoils) => {
                 return vec![answer(0, disk.flip(&folder.join(MODEL_FILE), 0).is_ok())];
+            }
+            (Hook::MaySwitch, _) => {
+                let failure = |after| (after, Work::Answer { track, hook, answer: Answer::DidNotRun });
+                let yes = (0, Work::Seen(track, Happening::SaidYes { version: version.0 }));
+                return match self.reply {
+                    Reply::Yes => vec![yes, answer(0, true)],
+                    Reply::No => vec![answer(0, false)],
+                    Reply::Fails => vec![failure(0)],
+                    Reply::Hangs => vec![failure(MAY_SWITCH_LIMIT)],
+                };
             }
             (Hook::Check | Hook::Health, _) => return vec![answer(0, true)],
             (Hook::ActivateFolder, Misbehaviour::OnlyCurrent) => {

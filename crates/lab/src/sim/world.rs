@@ -13,7 +13,7 @@ use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, TrackN
 use super::{math::SharedMath, processor::Processor};
 use crate::{
     radio::InterfaceCounters,
-    scenario::{Chart, Point, RadioSettings, Scenario},
+    scenario::{Action, Chart, Point, RadioSettings, Scenario},
     sickness::Sickness,
     signer,
     units::{Micros, SECOND},
@@ -37,6 +37,7 @@ pub(super) struct World {
     pub transfer: driftnet_node::transfer::Config,
     pub kept_deltas: usize,
     pub shore_keeps_time: bool,
+    pub has_may_switch: bool,
     /// Whether any radio ever flips bits.
     pub corrupts: bool,
     pub math: Arc<SharedMath>,
@@ -79,6 +80,7 @@ impl World {
             transfer: scenario.transfer.clone(),
             kept_deltas: scenario.fleet.keep.deltas(),
             shore_keeps_time: scenario.fleet.shore_keeps_time,
+            has_may_switch: scenario.events.iter().any(|it| matches!(it.action, Action::MaySwitch { .. })),
             corrupts: scenario.all_radios().any(|it| it.corrupt.0 > 0.0),
             math: Arc::default(),
             load_times: scenario

@@ -10,6 +10,7 @@ mod fleet;
 mod history;
 mod holds;
 mod images;
+mod moments;
 mod other_traffic;
 mod radios;
 mod shores;
@@ -57,6 +58,8 @@ pub const MIXED: u64 = 3_000_000_000;
 pub const MIXED_IN_TRAFFIC: u64 = 5_000_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
+/// These seeds draw a `may_switch` command and waivers, and mix in all that those from [`MIXED`] do.
+pub const MOMENTS: Range<u64> = 400_000_000..500_000_000;
 /// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
 pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
 /// These seeds also draw further radios, and switch radios off.
@@ -159,7 +162,8 @@ struct Draw {
 impl Draw {
     fn new(seed: u64) -> Self {
         let mut fleet = Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
-        let mixes_in = |part, one_in| seed >= MIXED && dice(seed, part, 1).random_ratio(1, one_in);
+        let is_mixed = seed >= MIXED || MOMENTS.contains(&seed);
+        let mixes_in = |part, one_in| is_mixed && dice(seed, part, 1).random_ratio(1, one_in);
         let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
             shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
         } else if IMAGES.contains(&seed) {
@@ -204,6 +208,9 @@ impl Draw {
             let names = positions.lines().filter_map(|row| row.split(',').next());
             let shores = Vec::from_iter(names.filter(|name| name.starts_with("shore")));
             scenario = holds::add_jumps(&scenario, &shores, dice(seed, "swarm's clocks", 0));
+        }
+        if MOMENTS.contains(&seed) {
+            scenario = moments::add(&scenario, dice(seed, "swarm's moments", 0));
         }
         Self { seed, scenario, positions }
     }

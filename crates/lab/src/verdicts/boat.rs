@@ -47,6 +47,7 @@ pub struct State {
     pub running: Option<usize>,
     refused: Option<usize>,
     is_held: bool,
+    is_waiting: bool,
 }
 
 #[derive(Clone)]
@@ -65,6 +66,7 @@ impl State {
             _ if self.refused == Some(release) => return Runs::Rejected,
             running if running == Some(release) => return Runs::This,
             _ if self.is_held => return Runs::Held,
+            _ if self.is_waiting => Runs::Waiting,
             _ => Runs::Older,
         };
         if self.running.is_some_and(|it| ledger[it].is_rolled_back) { Runs::Unknown } else { runs }
@@ -128,6 +130,9 @@ impl Boat {
         let tick = self.detector.tick(world, now, &self.ledger, wanted, squall);
         if self.is_silent() {
             return None;
+        }
+        if self.detector.put_off.is_some() {
+            self.logbook.note_put_off(time(now), version(self.detector.put_off));
         }
         if tick.has_switched {
             self.logbook.note_load(time(now), version(wanted));
@@ -244,6 +249,7 @@ impl Boat {
             running: self.detector.running,
             refused: live(&self.ledger).rfind(|&it| self.detector.stints[it].refuses),
             is_held: world.is_absent(self.number, Absence::Held, now),
+            is_waiting: self.detector.put_off.is_some(),
         };
         let has_news = self.said != state || now >= self.heartbeat_at;
         if !has_news && self.logbook.report_due(time(now), radio).is_none() {

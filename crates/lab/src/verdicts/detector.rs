@@ -21,6 +21,8 @@ pub struct Detector {
     /// In step with the story's releases.
     pub stints: Vec<Stint>,
     pub died_at: Option<i32>,
+    /// The release that `may_switch` is putting off.
+    pub put_off: Option<usize>,
     loaded_at: i32,
     started_at: i32,
     /// The release that `check` is testing, and when it will have done.
@@ -63,6 +65,7 @@ impl Detector {
             running: None,
             stints: vec![Stint::default(); world.story.releases().count()],
             died_at: None,
+            put_off: None,
             loaded_at: -NEVER,
             started_at: -NEVER,
             checking: None,
@@ -86,7 +89,9 @@ impl Detector {
         squall: f64,
     ) -> Tick {
         let is_checking = self.check(world, now, wanted);
-        let wanted = if is_checking { self.running } else { wanted };
+        let is_put_off = wanted > self.running && !world.may_switch(self.boat, now);
+        self.put_off = wanted.filter(|_| if is_checking { self.put_off == wanted } else { is_put_off });
+        let wanted = if is_checking || is_put_off { self.running } else { wanted };
         let refused = wanted.filter(|_| world.harm(self.boat, wanted) == Harm::DoesNotLoad);
         if let Some(release) = refused {
             self.stints[release].refuses = true;

@@ -14,6 +14,7 @@ mod rollout;
 mod shore;
 mod story;
 mod trace;
+mod window;
 mod world;
 
 use std::collections::BTreeSet;
@@ -21,7 +22,10 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rayon::prelude::*;
 
-pub use self::outcome::{Outcome, Row};
+pub use self::{
+    outcome::{Outcome, Row},
+    window::Times,
+};
 use self::{
     story::{Release, Story},
     trace::Trace,
@@ -37,6 +41,9 @@ pub struct Options {
     /// Play random stories of three to six releases in a row
     #[arg(long, conflicts_with_all = ["random", "only"])]
     pub past: bool,
+    /// Let the boats of the random stories switch only at these times
+    #[arg(long, requires = "random")]
+    pub window: Option<Times>,
     /// The sizes of fleet [default: 900 for random stories, and each named story's own]
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(2..=10_000))]
     pub boats: Vec<u16>,
@@ -92,7 +99,13 @@ fn random_rows(options: &Options) -> impl Iterator<Item = Row> {
     let sizes = if options.boats.is_empty() { &[900] } else { &options.boats[..] };
     sizes.iter().map(|&boats| usize::from(boats)).flat_map(|boats| {
         let names = ["Good", "Sick"].into_iter().filter(|name| name.contains(&options.only));
-        let alone = |name| play(options, name, boats, |dice| random::story(boats, name == "Sick", dice));
+        let alone = |name| {
+            play(options, name, boats, |dice| {
+                let mut story = random::story(boats, name == "Sick", dice);
+                options.window.into_iter().for_each(|times| window::add(times, &mut story, dice));
+                story
+            })
+        };
         let played = match options.past {
             true => play(options, "Past", boats, |dice| past::story(boats, dice)),
             false => names.clone().flat_map(alone).collect(),

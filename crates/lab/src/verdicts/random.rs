@@ -54,7 +54,7 @@ fn scores(calm: Scores, dice: &mut Dice) -> Scores {
     }
 }
 
-fn storm(dice: &mut Dice) -> Storm {
+pub fn storm(dice: &mut Dice) -> Storm {
     let is_lucky = dice.random_bool(0.2);
     Storm {
         during: spell(-1800..2400, 60.0..3600.0, dice),

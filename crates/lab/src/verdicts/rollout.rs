@@ -11,7 +11,7 @@ use super::{
     outcome::Outcome,
     shore::Shore,
     story::{Relay, Storm},
-    world::{END, TICK, Throw, World, id},
+    world::{TICK, Throw, World, id},
 };
 
 /// A sick release that is replaced or rolled back by hand counts as missed only if it has done harm for this long.
@@ -96,7 +96,7 @@ impl<'a> Rollout<'a> {
         let Some(course) = self.courses.get(last) else { return false };
         let is_on_trial =
             |release: usize| self.world.story.nth(release).is_sick && !ledger[release].is_rolled_back;
-        now >= ledger[last].began_at + END
+        now >= ledger[last].began_at + self.world.patience_s()
             || ledger.iter().all(|it| it.is_rolled_back)
             || course.rolled_back_at.is_some_and(|at| now >= at + AFTERMATH_S) && !(0..last).any(is_on_trial)
     }
@@ -106,7 +106,7 @@ impl<'a> Rollout<'a> {
         let story = &self.world.story;
         for (index, (course, release)) in self.courses.iter_mut().zip(story.releases()).enumerate() {
             let age_s = now - self.shore.ledger[index].began_at;
-            let is_stuck = course.ended_at.is_none() && age_s >= END;
+            let is_stuck = course.ended_at.is_none() && age_s >= self.world.patience_s();
             let is_unwanted = release.orders.rolls_back_after_s.is_some_and(|it| age_s >= it);
             if course.rolled_back_at.is_none() && (is_unwanted || is_stuck && release.is_sick) {
                 self.shore.roll_back(index);
@@ -208,6 +208,7 @@ impl<'a> Rollout<'a> {
         if world.story.shore_restarts.contains(&now) {
             self.shore.started_at = now;
             self.shore.reports.fill(None);
+            self.shore.trials.iter_mut().for_each(|trial| trial.preludes.clear());
             self.air.clear();
             self.boats.iter_mut().for_each(|boat| boat.prompt(now));
         }

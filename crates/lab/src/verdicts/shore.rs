@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use driftnet_base::Rng;
 use driftnet_verdict::{
-    Boat, Candidate, Case, Clock, Finding, Metric, Order, Plan, Runs, Shortfall, Style, Verdict, cohort_size,
-    default_hold_back, draw, judge,
+    Boat, Candidate, Case, Clock, Finding, Metric, Order, Plan, Prelude, Runs, Shortfall, Style, Verdict,
+    cohort_size, default_hold_back, draw, judge,
 };
 
 use super::{
@@ -40,6 +40,7 @@ pub struct Trial {
     /// When the newest stage was first found healthy.
     healthy_at: Option<i32>,
     shortfalls: Vec<Shortfall>,
+    pub preludes: Vec<Prelude>,
 }
 
 impl<'a> Shore<'a> {
@@ -111,6 +112,7 @@ impl<'a> Shore<'a> {
                 && next_size.is_none()
                 && 2 * heard.count() > staged().count(),
             shortfalls: &trial.shortfalls,
+            preludes: &trial.preludes,
         })
     }
 
@@ -119,7 +121,7 @@ impl<'a> Shore<'a> {
             (self.next_percent(release).is_some(), self.under_way() == Some(release));
         let gate_s = self.world.story.nth(release).orders.gate_s.unwrap_or(0);
         let trial = &mut self.trials[release];
-        trial.shortfalls = finding.shortfalls;
+        (trial.shortfalls, trial.preludes) = (finding.shortfalls, finding.preludes);
         match finding.verdict {
             Verdict::Promote => {
                 let healthy_at = *trial.healthy_at.get_or_insert(now);

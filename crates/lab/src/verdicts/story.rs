@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use super::window::Window;
+
 pub const NEVER: i32 = 1 << 28;
 pub const ALWAYS: Range<i32> = -NEVER..NEVER;
 
@@ -28,6 +30,8 @@ pub struct Story {
     pub boot_s: i32,
     /// About how long `check` runs before a boat first switches to a release. No sample counts meanwhile.
     pub check_s: f64,
+    /// When `may_switch` says yes, if the boats have it.
+    pub window: Option<Window>,
     /// Boats that are put on hold or revoked, and when.
     pub excused: (Who, i32),
     /// Moments at which shore restarts, and forgets every report.
@@ -235,6 +239,7 @@ impl Story {
             restarts: (Who::Nobody, Vec::new()),
             boot_s: 0,
             check_s: 0.0,
+            window: None,
             excused: (Who::Nobody, NEVER),
             shore_restarts: Vec::new(),
             liars: Default::default(),

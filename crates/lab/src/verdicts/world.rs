@@ -64,6 +64,7 @@ pub enum Throw {
     Range,
     List,
     Check,
+    Window,
 }
 
 pub fn id(boat: usize) -> BoatId {
@@ -239,6 +240,15 @@ impl World {
     /// How long `check` takes on the boat, which is within a quarter of the usual.
     pub fn check_s(&self, boat: usize) -> i32 {
         (self.story.check_s * (0.75 + 0.5 * self.throw(Throw::Check, boat, 0))) as i32
+    }
+
+    pub fn may_switch(&self, boat: usize, time: i32) -> bool {
+        self.story.window.is_none_or(|it| it.is_open(self.throw(Throw::Window, boat, 0), time))
+    }
+
+    /// How long after its first stage the operator gives up on a release.
+    pub fn patience_s(&self) -> i32 {
+        END + self.story.window.map_or(0, |it| it.delay_s())
     }
 
     /// How long a report takes to reach shore.

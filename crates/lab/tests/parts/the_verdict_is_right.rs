@@ -6,6 +6,7 @@ fn options(only: &str, boats: &[u16], rollouts: u64) -> Options {
     Options {
         random: false,
         past: false,
+        window: None,
         boats: boats.to_vec(),
         rollouts,
         stories: Vec::new(),

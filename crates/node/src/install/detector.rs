@@ -226,7 +226,7 @@ impl Detector {
     }
 
     fn call(&mut self, out: &mut Outputs, call: DetectorCall) {
-        if call.hook != Hook::Check {
+        if !matches!(call.hook, Hook::Check | Hook::MaySwitch) {
             self.confirmed = None;
             self.may_have_after_call = self.current.clone();
         }
@@ -245,7 +245,7 @@ impl Detector {
         self.confirmed = None;
     }
 
-    /// `check` has ended, or a command that loads has failed. Neither tells what the detector has.
+    /// `check` or `may_switch` has ended, or a command that loads has failed. None of those tells what the detector has.
     pub fn handle_ended(&mut self) {
         self.call = None;
     }

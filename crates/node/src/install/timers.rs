@@ -89,6 +89,12 @@ pub(super) const CRASH_LOOP_DELAY: Backoff = Backoff::seconds(30, DAY);
 pub(super) const RELAPSE_DELAY: Backoff = Backoff::seconds(30, DAY);
 /// A version that ran for this long has its earlier damage forgotten. The scrub reads the largest model in half that time.
 pub(super) const RELAPSE_WINDOW: Duration = seconds(HOUR);
+/// The rest after `may_switch` has said no. A turn between two survey lines may last only five seconds.
+pub(super) const ASK_AGAIN: Duration = seconds(2);
+/// The rest after it has failed or hung.
+pub(super) const ASK_AGAIN_AFTER_FAILURE: Duration = seconds(10);
+/// Shore is told once the command has done nothing else for this long. A guess at the restart of a service that it asks.
+pub(super) const ASKING_FAILS_AFTER: Duration = seconds(120);
 
 // A detector that gives no score.
 

@@ -310,6 +310,11 @@ impl Ledger {
             && self.trust.is_run_by(self.track(), boat)
     }
 
+    /// Whether `boat` may switch to the release without asking `may_switch`.
+    pub fn waives(&self, release: &Release, boat: BoatId) -> bool {
+        self.stages(release).iter().any(|stage| stage.is_waiver() && stage.includes(boat))
+    }
+
     /// The releases whose deltas should move, newest first: the live ones and their ingredients, among the
     /// `newest` releases of all. The newest live one is never left out.
     pub fn in_demand(&self, newest: usize) -> Vec<&Release> {

@@ -58,6 +58,8 @@ pub struct Settings {
     pub radios: Vec<RadioSetup>,
     /// How often to run the `health` command of each track that has one.
     pub sample_every: BTreeMap<TrackName, Duration>,
+    /// The tracks that have a `may_switch` command.
+    pub may_switch: Vec<TrackName>,
     pub retention: Retention,
     /// The seed must differ at every start.
     pub seed: u64,
@@ -83,6 +85,7 @@ pub struct Node {
     /// One for each of the ledgers. The default track is first.
     tracks: Vec<Track>,
     sample_every: BTreeMap<TrackName, Duration>,
+    may_switch: Vec<TrackName>,
     retention: Retention,
     /// The daemon has been told to end.
     is_ending: bool,
@@ -139,6 +142,7 @@ impl Node {
             cache: EncodeCache::new(interfaces.len()),
             tracks: Vec::new(),
             sample_every: settings.sample_every,
+            may_switch: settings.may_switch,
             retention: settings.retention,
             is_ending: false,
             has_gateway: false,

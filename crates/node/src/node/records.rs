@@ -268,6 +268,9 @@ fn is_urgent(record: &Record) -> bool {
 pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: &Record) {
     let event = match &record.content {
         Content::Release(release) => Event::HeardRelease { version: release.version },
+        Content::Stage(stage) if stage.is_waiver() => {
+            Event::HeardWaiver { version: stage.version, included: stage.includes(boat) }
+        }
         Content::Stage(stage) if stage.retry > 0 => {
             Event::HeardRetry { version: stage.version, included: stage.includes(boat) }
         }

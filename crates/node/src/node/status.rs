@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use driftnet_base::{Coordinates, RadioKind, RadioNumber, UNREACHABLE};
-use driftnet_release::{BoatId, Description, Epoch, Label, Part, Release, TrackName, Version};
+use driftnet_release::{BoatId, Description, Epoch, Label, MaySwitch, Part, Release, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
@@ -55,6 +55,8 @@ pub struct Status {
     pub shut_out: bool,
     /// The seconds that are left of any hold on activation, rounded up.
     pub held_for_s: u64,
+    #[serde(default, skip_serializing_if = "MaySwitch::is_unset")]
+    pub may_switch: MaySwitch,
     /// How often the transfers of all radios have noted each event, as `event` or `event.reason`. See docs/transfer.md.
     pub transfer: BTreeMap<String, u64>,
     /// Newest first. The last is the factory version.
@@ -154,6 +156,7 @@ impl Node {
             shut_out: self.keyring().generation() < trust.generation()
                 && trust.shuts_out(self.cx.id, &self.key),
             held_for_s: track.held_for(self.cx.now).as_secs_f64().ceil() as u64,
+            may_switch: track.may_switch(self.cx.now),
             transfer,
             releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
         }

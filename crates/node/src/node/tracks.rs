@@ -178,6 +178,9 @@ impl Node {
         let mut track = out.on_track(name, |out| {
             Track::new(cx, interface, out, ledger, contents, (retention, sample_every), reporter)
         });
+        if self.may_switch.contains(&name) {
+            track.ask_before_switching(cx.now);
+        }
         if self.is_ending {
             track.end(cx.now);
         }

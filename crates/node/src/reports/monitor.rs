@@ -152,6 +152,9 @@ impl Monitor {
         }
         self.loaded = running;
         self.last_loaded = running.or(self.last_loaded);
+        let put_off = activator.put_off_switch(now);
+        put_off.into_iter().for_each(|(version, _)| self.logbook.note_put_off(now, version.0.into()));
+        self.saved.note_wait(put_off);
         // A model that runs badly is better than none.
         self.needs_any_model = activator.keeps_refusing();
         // The detector may only be down, unless it has just run the newer version.
@@ -163,6 +166,11 @@ impl Monitor {
         self.listen_for_mates(cx, interfaces);
         self.sampler.poll(now, out, activator, &self.logbook);
         self.save(now, out);
+    }
+
+    /// The switch that an earlier run was putting off, and for how long it had been.
+    pub fn saved_wait(&self) -> Option<(Version, Duration)> {
+        self.saved.put_off
     }
 
     fn log_stepping_back(&mut self, out: &mut Outputs) {
@@ -226,6 +234,7 @@ impl Monitor {
             bound_for: None,
             is_low: !is_between_versions && self.logbook.is_low(now),
             is_held: !activator.held_for(now).is_zero(),
+            may_switch: activator.may_switch(now),
             stepped_back: self.stepped_back(),
             ..Health::default()
         }

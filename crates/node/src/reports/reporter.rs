@@ -91,6 +91,8 @@ struct News {
     scored: bool,
     /// A hold matters to shore only while the boat has a version to move to.
     held: bool,
+    /// While the boat waits for a safe moment: whether its command keeps failing.
+    moment: Option<bool>,
     shore_hold: Option<u32>,
     stepped_back: Option<SteppedBack>,
     prompts: u32,
@@ -432,6 +434,7 @@ impl News {
             unhealthy: health.is_unhealthy(&state),
             scored: health.score.is_some(),
             held: health.is_held && state.waiting.is_some(),
+            moment: health.may_switch.is_waiting().then(|| health.may_switch.is_failing()),
             shore_hold: health.shore_hold,
             stepped_back: health.stepped_back,
             prompts,

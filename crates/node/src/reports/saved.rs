@@ -2,13 +2,18 @@
 //!
 //! The file is replaced whole. A boat that cannot read or write it carries on, and measures again.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use driftnet_base::Time;
-use driftnet_release::{Hash, verdict};
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Hash, Version, verdict};
 use driftnet_store::{Contents, Job};
 use serde::{Deserialize, Serialize};
 
-use super::{timers::SAVE_RETRY_DELAY, turns::Waited};
+use super::{
+    timers::{MAX_WAIT_SAVE_INTERVAL, MIN_WAIT_SAVE_INTERVAL, SAVE_RETRY_DELAY},
+    turns::Waited,
+};
 use crate::{install::Installed, ledger::Ledger, output::Outputs};
 
 /// The first byte of the file. A hash of the rest follows it.
@@ -21,6 +26,9 @@ pub(super) struct Saved {
     pub logbook: verdict::Saved,
     pub trials: verdict::Trials,
     pub waited: Waited,
+    /// The version that waits for a safe moment, and for how long it has.
+    #[serde(skip)]
+    pub put_off: Option<(Version, Duration)>,
 }
 
 impl Saved {
@@ -37,15 +45,26 @@ impl Saved {
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        saved.logbook.past = postcard::from_bytes(rest).unwrap_or_default();
+        let (past, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (saved.logbook.past, saved.put_off) = (past, postcard::from_bytes(rest).ok());
         (Hash::of(body) == Hash(*hash)).then_some(saved)
     }
 
-    /// Version 0.2.0 ignores what follows the fields that it knows.
+    /// The time is rounded down, by a tenth at most once it is long, so that a night's wait makes few writes.
+    pub fn note_wait(&mut self, put_off: Option<(Version, Duration)>) {
+        self.put_off = put_off.map(|(version, waited)| {
+            let is_long = waited >= 10 * MAX_WAIT_SAVE_INTERVAL;
+            let step_s = if is_long { MAX_WAIT_SAVE_INTERVAL } else { MIN_WAIT_SAVE_INTERVAL }.as_secs();
+            (version, seconds(waited.as_secs() / step_s * step_s))
+        });
+    }
+
+    /// An earlier release ignores what follows the fields that it knows.
     fn encode(&self) -> Vec<u8> {
-        let body = match &self.logbook.past {
-            past if *past == Default::default() => postcard::to_stdvec(self),
-            past => postcard::to_stdvec(&(self, past)),
+        let body = match (&self.logbook.past, self.put_off) {
+            (past, Some(put_off)) => postcard::to_stdvec(&(self, past, put_off)),
+            (past, None) if *past == Default::default() => postcard::to_stdvec(self),
+            (past, None) => postcard::to_stdvec(&(self, past)),
         };
         body.expect("a Vec always has room")
     }

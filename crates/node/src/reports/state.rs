@@ -36,6 +36,7 @@ pub(crate) fn state(
             Some(if is_held_back() { Waiting::HeldBack } else { Waiting::NoStage })
         }
         () if !activator.held_for(now).is_zero() => Some(Waiting::Held),
+        () if activator.may_switch(now).is_waiting() => Some(Waiting::Held),
         () if monitor.is_waiting_its_turn(newest.version) => Some(Waiting::Turn),
         () => Some(Waiting::Installing),
     };

@@ -57,6 +57,9 @@ pub(super) const SAVE_RETRY_DELAY: Duration = seconds(60);
 /// restart costs at most half of the run that it ends.
 pub(super) const MIN_SAVE_INTERVAL: Duration = seconds(1);
 pub(super) const MAX_SAVE_INTERVAL: Duration = seconds(30);
+/// The time waited for a safe moment is saved this often: at first, and once it is long.
+pub(super) const MIN_WAIT_SAVE_INTERVAL: Duration = seconds(60);
+pub(super) const MAX_WAIT_SAVE_INTERVAL: Duration = seconds(600);
 /// A boat whose turn has come waits this long at most for a baseline, over all its starts. The version that keeps it from
 /// measuring may be just what the release mends.
 pub(super) const MAX_BASELINE_WAIT: Duration = seconds(400);

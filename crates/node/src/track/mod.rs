@@ -87,7 +87,7 @@ pub(crate) struct Track {
     reporter: Option<Reporter>,
     /// While the boat asks shore for an answer: the latest list that it had when it began to.
     pub asking_since: Option<Stamp>,
-    /// A newer version is built and staged, its turn has come, and no hold is on.
+    /// A newer version is built and staged, its turn has come, and neither a hold nor `may_switch` puts it off.
     pub has_move_due: bool,
 }
 
@@ -155,6 +155,11 @@ impl Track {
             }
         }
         track
+    }
+
+    /// Call at the start, if the track has a `may_switch` command.
+    pub fn ask_before_switching(&mut self, now: Time) {
+        self.activator.ask_before_switching(now, self.monitor.as_ref().and_then(Monitor::saved_wait));
     }
 
     pub fn installed(&self) -> &Installed {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::Time;
-use driftnet_release::Version;
+use driftnet_release::{MaySwitch, Version};
 
 use super::Track;
 use crate::{install::Stop, ledger::Ledger};
@@ -52,6 +52,10 @@ impl Track {
 
     pub fn stop(&self) -> Option<Stop> {
         self.activator.stop()
+    }
+
+    pub fn may_switch(&self, now: Time) -> MaySwitch {
+        self.activator.may_switch(now)
     }
 
     pub fn held_for(&self, now: Time) -> Duration {

@@ -70,6 +70,7 @@ impl Track {
         } else {
             installed.give_up_on_forgotten(out, ledger, builder.is_starving());
             let goals = Goals::of(installed, &inputs, builder.is_starving());
+            activator.follow_goal(goals.next.as_ref());
             let gossip = &mut *shared.gossip;
             // Neither a boat whose detector is stopped, nor one that returns to a version, waits for a turn.
             let is_delayed = |next: &Release| {
@@ -78,8 +79,9 @@ impl Track {
             };
             let has_turn =
                 |next: &Release| self.monitor.as_ref().is_none_or(|it| !it.is_waiting_its_turn(next.version));
-            self.has_move_due =
-                goals.next.as_ref().is_some_and(has_turn) && activator.held_for(cx.now).is_zero();
+            self.has_move_due = goals.next.as_ref().is_some_and(has_turn)
+                && activator.held_for(cx.now).is_zero()
+                && activator.put_off_switch(cx.now).is_none();
             let may_advance = gossip.waking.may_advance() && !gossip.waking.barred.contains(&ledger.track());
             let next = goals.next.as_ref().filter(|next| may_advance && !is_delayed(next));
             // A stage spreads faster than a list, and the list that shore signed with it may hold this boat.

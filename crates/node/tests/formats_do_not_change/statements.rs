@@ -40,6 +40,7 @@ fn report() -> Report {
             bound_for: None,
             is_low: true,
             is_held: false,
+            may_switch: MaySwitch::Unset,
             shore_hold: Some(300),
             stepped_back: Some(SteppedBack { from: Version(4), has_helped: false }),
             measurements: verdict::Measurements::default(),

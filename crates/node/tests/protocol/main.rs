@@ -11,6 +11,7 @@ mod a_boat_in_doubt_is_told_why;
 mod a_boat_is_shores_witness;
 mod a_boat_reports_what_it_measured;
 mod a_boat_steps_only_where_it_may;
+mod a_boat_switches_at_a_safe_moment;
 mod a_boat_that_has_gone_gets_few_offers;
 mod a_boat_that_has_just_started_asks_first;
 mod a_boat_that_is_not_heard_learns_every_rollback;

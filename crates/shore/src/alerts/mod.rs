@@ -75,6 +75,7 @@ impl Troubles {
             fleet.unknown_boats(cx),
             fleet.split_alert(cx, now),
             hears_no_boat(track, now).then_some(Alert::HearsNoBoat),
+            may_switch_fails(track).then_some(Alert::MaySwitchFails),
             cx.lacks_rollout_key().then_some(Alert::NoRolloutKey),
             signing.lasting_failure().map(|why| Alert::SignerFails(why.into())),
             cx.node.cannot_save().map(|_| Alert::CannotSave),
@@ -131,4 +132,14 @@ fn hears_no_boat(track: TrackFacts, now: Time) -> bool {
     let is_watching = track.ledger.on_trial().is_some() || track.state.rollout().is_some();
     let last = track.reports.last_heard().max(track.cx.second_shore.last_ran);
     is_watching && now - last.unwrap_or(track.cx.started) >= LATELY
+}
+
+/// Silence is no all-clear, so a boat's last word stands for as long as it has a version to switch to.
+fn may_switch_fails(track: TrackFacts) -> bool {
+    let roster = track.roster();
+    let mut reports = roster.boats.iter().filter_map(|boat| track.reports.since_start(boat.id));
+    reports.any(|report| {
+        let next = track.ledger.release(report.health.bound_for.unwrap_or(report.state.newest));
+        report.health.may_switch.is_failing() && next.is_some_and(|it| track.ledger.allows(it, report.boat))
+    })
 }

@@ -25,6 +25,8 @@ pub(crate) enum Decision {
     Stage(Step),
     /// These boats are to try the version again.
     Retry(Version, Vec<String>),
+    /// These boats may switch to the version at any moment.
+    Waive(Version, Vec<String>),
     RollBack(Version),
     /// A rollback that is given again is entered, and needs no signer.
     EnterAgain(Verified<Record>),
@@ -118,6 +120,7 @@ impl<'a> Decider<'a> {
                 _ => Decision::RollBack(version),
             },
             Order::Retry(version, boats) => Decision::Retry(version, boats),
+            Order::Waive(version, boats) => Decision::Waive(version, boats),
             Order::Hold { boats, length, on_every_track } => {
                 enter(instructions::hold(track, &boats, length, (!on_every_track).then_some(track.name))?)
             }

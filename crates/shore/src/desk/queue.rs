@@ -54,9 +54,9 @@ impl Pending {
         matches!(self.order, Some(Order::Stage(_) | Order::Promote(_) | Order::PromoteAsShown(_)))
     }
 
-    /// A retry is signed as a stage too.
+    /// A retry and a waiver are signed as stages too.
     pub fn signs_a_stage(&self) -> bool {
-        self.is_stage() || matches!(self.order, Some(Order::Retry(..)))
+        self.is_stage() || matches!(self.order, Some(Order::Retry(..) | Order::Waive(..)))
     }
 
     fn widens(&self, track: TrackName, version: Version) -> bool {

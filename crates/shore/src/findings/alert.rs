@@ -45,6 +45,8 @@ pub enum Alert {
     UnknownBoats,
     /// Some station follows amendments that contradict shore's.
     Split,
+    /// A boat cannot switch to a staged version, since its `may_switch` command keeps failing.
+    MaySwitchFails,
 }
 
 impl Alert {
@@ -60,6 +62,7 @@ impl Alert {
                 | OlderInDoubt(_)
                 | Stuck(_)
                 | HearsNoBoat
+                | MaySwitchFails
                 | CannotRecall(_)
         )
     }

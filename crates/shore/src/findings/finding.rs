@@ -68,6 +68,9 @@ pub struct Evidence {
     pub out_of_contact: usize,
     /// Staged boats that have run the version for a whole soak, and have not fallen.
     pub soaked: usize,
+    /// Staged boats that wait for a safe moment to switch.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub waiting: usize,
     /// Some of the staged boats that have fallen, and some of those that have neither fallen nor soaked.
     pub unhealthy: Vec<BoatId>,
     pub awaited: Vec<BoatId>,
@@ -160,7 +163,7 @@ fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) 
         Recall(evidence) => (Verdict::Sick, Some(evidence.clone())),
         Promote => (Verdict::Healthy, None),
         TossAgain(_) | Wait(Reason::Inconclusive) => (doubt(Doubt::Inconclusive), None),
-        Wait(Reason::Soaking | Reason::Pinned) => (doubt(Doubt::Soaking), None),
+        Wait(Reason::Soaking | Reason::Pinned | Reason::Moment) => (doubt(Doubt::Soaking), None),
         Wait(Reason::Unheard) => (doubt(Doubt::Absent), None),
         Wait(Reason::Unmeasured(_)) => (doubt(Doubt::Unmeasured), None),
         Wait(Reason::Doubt(evidence)) => (doubt(Doubt::Suspect), Some(evidence.clone())),
@@ -178,6 +181,7 @@ impl Evidence {
             staged: Group { unhealthy: tally.fallen.len() - out_of_contact, ..staged },
             others: Group { unhealthy: tally.others_fallen.len(), ..others },
             soaked: tally.soaked,
+            waiting: tally.waiting,
             unhealthy: named(&tally.fallen),
             awaited: named(&tally.awaited),
         }

@@ -159,6 +159,11 @@ pub enum AuditAction {
         boats: u32,
         by: Author,
     },
+    /// These boats may switch to the version without asking `may_switch`.
+    Waived {
+        boats: BitSet,
+        by: Author,
+    },
     /// These boats are put on hold, or their holds are ended. `whom` says in words how they were named.
     Held {
         whom: String,
@@ -259,6 +264,9 @@ impl AuditAction {
     pub(crate) fn of_record(record: &Content, by: Author) -> Self {
         match record {
             Content::Release(_) => Self::Published { by },
+            Content::Stage(stage) if stage.is_waiver() => {
+                Self::Waived { boats: stage.boats.clone().unwrap_or_default(), by }
+            }
             Content::Stage(stage) if stage.retry > 0 => {
                 Self::Retried { boats: stage.boats.as_ref().map_or(0, BitSet::len) as u32, by }
             }

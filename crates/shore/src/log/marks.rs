@@ -15,7 +15,11 @@ impl Entry {
     fn must_not_be_lost(&self) -> bool {
         use AuditAction::*;
         match self.action {
-            Published { by } | Staged { by, .. } | RolledBack { by } | Retried { by, .. } => {
+            Published { by }
+            | Staged { by, .. }
+            | RolledBack { by }
+            | Retried { by, .. }
+            | Waived { by, .. } => {
                 matches!(by, Author::Operator | Author::Shore)
             }
             Amended { by, .. } | Declared { by, .. } => by == Author::Operator,

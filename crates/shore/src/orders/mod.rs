@@ -47,6 +47,8 @@ pub enum Order {
     Abort(Version),
     /// Have the boats of these names try the version once more.
     Retry(Version, Vec<String>),
+    /// Let the boats of these names switch to the version without asking `may_switch`.
+    Waive(Version, Vec<String>),
     /// Promote, if all is still as the operator was shown it.
     PromoteAsShown(Shown),
     /// Keep these boats from newer versions for this long, on every track or else on the order's own. Zero ends a hold.
@@ -83,6 +85,7 @@ impl Order {
             | Self::Promote(version)
             | Self::PromoteAsShown(Shown { version, .. })
             | Self::Abort(version)
+            | Self::Waive(version, _)
             | Self::Retry(version, _) => Some(version),
             Self::MakeToken { .. }
             | Self::RevokeToken(_)

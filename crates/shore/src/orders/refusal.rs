@@ -68,7 +68,7 @@ pub enum Refusal {
         "shore keeps at most {0} separate holds and requests for logs; an order with --all replaces them"
     )]
     TooManyInstructions(usize),
-    #[error("name the boats that are to try again")]
+    #[error("name the boats that the order is for")]
     NobodyToRetry,
     #[error(
         "the rollout of version {version} has no stage left that could wait for {name}; add a wider one, or pin the boat \

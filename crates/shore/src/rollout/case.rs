@@ -86,18 +86,23 @@ impl Judging {
             is_gated: prospect.is_gated,
             has_passed: prospect.has_passed && !is_awaited && hears_most_of(track, &stages, &boats),
             shortfalls: self.shortfalls(track, release),
+            preludes: self.last_answer(track, release).map_or(&[], |it| &it.preludes),
         });
         let cause = cause_of_missing_metric(track, &answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);
         (answer, Finding { stage: newest.map(|(_, stage)| stage.plan.signed_at), ..finding })
     }
 
+    fn last_answer(&self, track: TrackFacts, release: &Release) -> Option<&verdict::Finding> {
+        track.ledger.stages(release).iter().find_map(|stage| self.trial(stage)).map(|trial| &trial.answer)
+    }
+
     /// Those of the last look at the release, or after a start those that the log has.
     fn shortfalls<'a>(&'a self, track: TrackFacts<'a>, release: &Release) -> &'a [Shortfall] {
-        let stages = track.ledger.stages(release);
-        if let Some(trial) = stages.iter().find_map(|stage| self.trial(stage)) {
-            return &trial.answer.shortfalls;
+        if let Some(answer) = self.last_answer(track, release) {
+            return &answer.shortfalls;
         }
+        let stages = track.ledger.stages(release);
         stages.iter().find_map(|stage| logged_finding(track, stage)).map_or(&[], |it| &it.shortfalls)
     }
 }
@@ -153,7 +158,9 @@ fn runs(track: TrackFacts, release: &Release, report: &Report) -> Runs {
     let running = report.state.running.and_then(|version| ledger.release(version));
     // What a rolled-back version scores tells nothing of the weather, nor of the version that the boat goes to.
     match report.runs(release.version) {
-        Runs::Older | Runs::Newer if running.is_some_and(|it| ledger.is_rolled_back(it)) => Runs::Unknown,
+        Runs::Older | Runs::Waiting | Runs::Newer if running.is_some_and(|it| ledger.is_rolled_back(it)) => {
+            Runs::Unknown
+        }
         runs => runs,
     }
 }

@@ -1,9 +1,11 @@
 //! Takes the operator's orders. Each waits at the desk, and is checked in [`Shore::carry_out`] at every try, so the last check
 //! comes just before its signature.
 
+use std::convert::identity;
+
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Ticket};
-use driftnet_release::TrackName;
+use driftnet_release::{Stage, TrackName, Version};
 
 use super::Shore;
 use crate::{
@@ -176,15 +178,31 @@ impl Shore {
             Decision::Enter(conclusion) => self.write_down(track, conclusion, Some(ticket)),
             Decision::Stage(step) => self.stage(track, ticket, &step, Author::Operator)?,
             Decision::Retry(version, boats) => {
-                self.check_may_stage(track, version)?;
-                let stage = rollout::stage_to_retry(self.facts(track), version, &boats)?;
-                let record = self.signing.sign(&self.cx, |key, trust| stage.sign(key, trust))?;
-                self.issue(record, Author::Operator, ticket);
+                self.order_staged_boats(track, ticket, version, &boats, identity)?
+            }
+            Decision::Waive(version, boats) => {
+                self.order_staged_boats(track, ticket, version, &boats, Stage::into_waiver)?
             }
             Decision::RollBack(version) => self.roll_back(track, ticket, version, Author::Operator)?,
             Decision::EnterAgain(record) => self.issue(record, Author::Operator, ticket),
             Decision::WaiveProof => self.waive_proof(track, ticket)?,
         }
+        Ok(())
+    }
+
+    /// Signs an order to retry, or what `recast` makes of one.
+    fn order_staged_boats(
+        &mut self,
+        track: TrackName,
+        ticket: Ticket,
+        version: Version,
+        boats: &[String],
+        recast: fn(Stage) -> Stage,
+    ) -> Result<(), Refusal> {
+        self.check_may_stage(track, version)?;
+        let stage = recast(rollout::stage_to_retry(self.facts(track), version, boats)?);
+        let record = self.signing.sign(&self.cx, |key, trust| stage.sign(key, trust))?;
+        self.issue(record, Author::Operator, ticket);
         Ok(())
     }
 }

@@ -52,6 +52,8 @@ impl Shore {
                 report: reports.report(id).map(|it| as_shown(it, hold_order)),
                 heard_s_ago: reports.age(id, now).map(|age| age.as_secs()),
                 radios: reports.report(id).map(|it| it.radios.clone()).unwrap_or_default(),
+                may_switch: reports.report(id).map(|it| it.health.may_switch).unwrap_or_default(),
+                is_waived: on_trial.is_some_and(|(release, _)| ledger.waives(release, id)),
                 is_current: reports.since_start(id).is_some(),
                 last_ran: reports.last_ran(id).map(|it| (it.state, (now - it.written_by).as_secs())),
                 rolled_back_stages: reverts.exposed_to,

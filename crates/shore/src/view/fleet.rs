@@ -2,7 +2,7 @@
 
 use driftnet_node::{Radio, transfer::USUAL_HOPS, wire::UNREACHABLE};
 use driftnet_release::{
-    BoatId, Label, RadioReach, Report, Score, Selection, State, TrackName, Version, Waiting,
+    BoatId, Label, MaySwitch, RadioReach, Report, Score, Selection, State, TrackName, Version, Waiting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +148,12 @@ pub struct BoatView {
     /// What that report says of its radios, if it has several.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub radios: Vec<RadioReach>,
+    /// What it says of the boat's `may_switch` command, if there is one.
+    #[serde(default, skip_serializing_if = "MaySwitch::is_unset")]
+    pub may_switch: MaySwitch,
+    /// Whether an admin has waived that command for the version on trial.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_waived: bool,
     /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
     pub is_current: bool,
     /// The state in its latest report that names a model, and how many seconds old that is at least.
@@ -250,6 +256,8 @@ mod tests {
             unhealthy: false,
             baseline: None,
             radios: Vec::new(),
+            may_switch: MaySwitch::Unset,
+            is_waived: false,
             is_current: true,
             last_ran: None,
             rolled_back_stages: Vec::new(),

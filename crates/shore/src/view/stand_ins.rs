@@ -20,9 +20,12 @@ pub enum Displaced {
 
 impl FleetView {
     pub fn with_stand_ins(mut self) -> Self {
-        // No older alert means the same, so an older command learns of this one only from the audit log.
-        if let Some(at) = self.alerts.iter().position(|it| *it == Alert::Split) {
-            self.displaced.push(Displaced::Alert(at, self.alerts.remove(at)));
+        // No older alert means the same, so an older command learns of these only from the audit log.
+        for (at, alert) in std::mem::take(&mut self.alerts).into_iter().enumerate() {
+            match alert {
+                Alert::Split | Alert::MaySwitchFails => self.displaced.push(Displaced::Alert(at, alert)),
+                _ => self.alerts.push(alert),
+            }
         }
         for (at, entry) in self.audit.iter_mut().enumerate() {
             let action = stand_in(&entry.action).map(|it| std::mem::replace(&mut entry.action, it));

@@ -8,16 +8,18 @@ use super::{Logbook, role::Staging, saved::Baseline};
 use crate::{
     Clock, Metric,
     constants::{FEWEST_IN_A_BASELINE, SLOTS, STEADY_GAIN, UNJUDGED_S, WINDOW_SLOTS},
-    measurements::{SinceStage, Tag},
+    measurements::{MOST_BASELINES, SinceStage, Tag},
 };
 
 impl Logbook {
     pub(super) fn baseline_for(&self, staging: &Staging) -> Option<&Baseline> {
-        self.saved.baselines.iter().find(|it| it.stage == staging.stage())
+        let first = self.saved.baselines.iter().find(|it| it.stage == staging.stage())?;
+        self.second_baseline(staging, first).or(Some(first))
     }
 
     /// Keeps just the baselines that the role asks for, and takes those that are new.
     pub(super) fn choose_baselines(&mut self, now: Time) {
+        let seconds = self.second_baselines();
         let known = std::mem::take(&mut self.saved.baselines);
         let find = |stage| known.iter().find(|it| it.stage == stage).cloned();
         let open = |signed_at| Baseline::open(signed_at, self.clock.at(now), self.has_faults(now));
@@ -26,7 +28,9 @@ impl Logbook {
             Some(_) => find(Tag::of_usual(signed_at)),
             None => self.usual(now, signed_at),
         });
-        self.saved.baselines = self.role.baselines.iter().map(kept).chain(usual).collect();
+        let firsts =
+            self.role.baselines.iter().take(MOST_BASELINES - seconds.len() - usize::from(usual.is_some()));
+        self.saved.baselines = firsts.map(kept).chain(usual).chain(seconds).collect();
         self.has_changed |= known != self.saved.baselines;
         self.fill_baselines(now);
     }

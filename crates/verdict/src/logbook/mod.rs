@@ -7,6 +7,7 @@ mod clock;
 mod fall;
 mod lone;
 mod past;
+mod put_off;
 mod recovery;
 mod role;
 mod samples;
@@ -144,6 +145,9 @@ impl Logbook {
     /// The detector has loaded the version with this number: at a start, or by a switch in either direction.
     pub fn note_load(&mut self, now: Time, version: u64) {
         let left = self.saved.version.filter(|&last| last != version).map(|last| self.stint(now, last));
+        if left.is_some() {
+            self.take_second_baseline(now, version);
+        }
         self.saved.ran_s = self.ran_s(now);
         let had_faults = self.has_faults(now);
         // Nothing that was measured on a version that the boat has had to leave is the older version's.

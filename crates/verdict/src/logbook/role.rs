@@ -167,6 +167,10 @@ impl Staging {
     pub fn stage(&self) -> Tag {
         Tag::of_stage(self.signed_at)
     }
+
+    pub fn put_off(&self) -> Tag {
+        Tag::of_put_off(self.signed_at)
+    }
 }
 
 impl<'a> Release<'a> {

@@ -16,12 +16,15 @@ pub struct Fleet {
     pub next_size: Option<usize>,
     pub in_transit_until: Clock,
     pub has_passed: bool,
+    /// Whether boats that are staged wait for [`Fleet::let_switch`].
+    pub has_may_switch: bool,
     pub held_before: Vec<BoatId>,
     pub positions: Vec<(BoatId, Position)>,
     pub stages: Vec<(Option<BitSet>, Plan)>,
     pub boats: Vec<Member>,
     /// What the last finding left for the next.
     shortfalls: RefCell<Vec<Shortfall>>,
+    pub preludes: RefCell<Vec<Prelude>>,
     rng: Rng,
 }
 
@@ -79,12 +82,14 @@ impl Fleet {
             sample_every_s,
             next_size: None,
             has_passed: false,
+            has_may_switch: false,
             held_before: Vec::new(),
             positions: Vec::new(),
             in_transit_until: Clock::default(),
             stages: Vec::new(),
             boats,
             shortfalls: RefCell::default(),
+            preludes: RefCell::default(),
             rng: Rng::with_seed(1),
         };
         fleet.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
@@ -111,9 +116,22 @@ impl Fleet {
         for boat in &mut self.boats {
             boat.logbook.follow(time(self.now), &[(2, &stages)]);
             if boat.runs == Runs::Older && stages.iter().any(|stage| stage.includes(boat.id)) {
-                boat.runs = Runs::This;
-                boat.logbook.note_load(time(self.now), 2);
+                if self.has_may_switch {
+                    boat.runs = Runs::Waiting;
+                    boat.logbook.note_put_off(time(self.now), 2);
+                } else {
+                    boat.runs = Runs::This;
+                    boat.logbook.note_load(time(self.now), 2);
+                }
             }
+        }
+    }
+
+    /// So many of the boats that wait find their moment.
+    pub fn let_switch(&mut self, count: usize) {
+        for boat in self.boats.iter_mut().filter(|boat| boat.runs == Runs::Waiting).take(count) {
+            boat.runs = Runs::This;
+            boat.logbook.note_load(time(self.now), 2);
         }
     }
 
@@ -165,8 +183,10 @@ impl Fleet {
             next_size: self.next_size,
             has_passed: self.has_passed,
             shortfalls: &self.shortfalls.take(),
+            preludes: &self.preludes.take(),
         });
         self.shortfalls.replace(finding.shortfalls.clone());
+        self.preludes.replace(finding.preludes.clone());
         finding
     }
 

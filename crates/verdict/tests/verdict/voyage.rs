@@ -152,6 +152,7 @@ impl Voyage {
             next_size: None,
             has_passed: self.passed.contains(&version),
             shortfalls: &[],
+            preludes: &[],
         };
         judge(&case).verdict
     }

@@ -76,7 +76,7 @@ impl Handover {
 
     /// Call for each command before it is started. Returns whether the command can be skipped, as a success.
     pub fn skips(&mut self, call: &DetectorCall, commands: &Detector) -> bool {
-        if call.hook == Hook::Check {
+        if matches!(call.hook, Hook::Check | Hook::MaySwitch) {
             return false;
         }
         let activate = commands.activate.as_ref();

@@ -102,9 +102,12 @@ impl Launcher {
 /// A trial does not run every command, and a slip in `stop` would otherwise show only when it is needed.
 fn check_commands(config: &Config) -> Result<()> {
     for detector in config.tracks.values() {
-        for (hook, name) in
-            [(Hook::Check, "check"), (Hook::ActivateFolder, "activate_folder"), (Hook::Stop, "stop")]
-        {
+        for (hook, name) in [
+            (Hook::Check, "check"),
+            (Hook::MaySwitch, "may_switch"),
+            (Hook::ActivateFolder, "activate_folder"),
+            (Hook::Stop, "stop"),
+        ] {
             if let Some(why) =
                 detector.command(hook).and_then(|(line, _)| why_unrunnable(line, &config.folder))
             {

@@ -10,7 +10,7 @@ const TROUBLES_NAMED = 8;
 
 const COLUMNS = [
   { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(boat.tone), boat.name, boat.labels && el("span.faint", ` ${boat.labels}`)] },
-  { name: "State", key: (boat) => boat.rank, cell: (boat) => prose(sentence(boat.state)) },
+  { name: "State", key: (boat) => boat.rank, cell: (boat) => prose(sentence([boat.state, boat.waited].filter(Boolean).join("; "))) },
   { name: "Holds", key: (boat) => boat.held_percent ?? -1, cell: (boat) => (boat.held_percent == null ? "–" : bar(boat.held_percent / 100, "holding")) },
   { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },

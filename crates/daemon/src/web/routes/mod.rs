@@ -70,6 +70,7 @@ pub fn all() -> Router<Site> {
         .routes(routes!(orders::stage))
         .routes(routes!(orders::roll_back))
         .routes(routes!(orders::retry))
+        .routes(routes!(orders::waive))
         .routes(routes!(boats::hold))
         .routes(routes!(boats::ask_for_logs))
         .routes(routes!(boats::log))

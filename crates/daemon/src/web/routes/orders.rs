@@ -43,6 +43,13 @@ pub struct Retry {
     boats: Vec<String>,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Waive {
+    /// The boats, by name. A stage of the version must include each.
+    boats: Vec<String>,
+}
+
 #[derive(Serialize, ToSchema)]
 pub struct Notified {
     /// The routes that took the test.
@@ -144,6 +151,21 @@ pub async fn retry(
     Input(retry): Input<Retry>,
 ) -> Answer {
     obey(&holder, Order::Retry(Version(of.version), retry.boats)).await
+}
+
+/// Let boats switch to a version without asking their `may_switch` command. Role: admin.
+#[utoipa::path(
+    post, path = "/v1/releases/{version}/waive", tag = "rollouts",
+    params(OfVersion, OnTrack),
+    request_body = Waive,
+    responses(Obeyed)
+)]
+pub async fn waive(
+    MayAdminister(holder): MayAdminister,
+    Path(of): Path<OfVersion>,
+    Input(waive): Input<Waive>,
+) -> Answer {
+    obey(&holder, Order::Waive(Version(of.version), waive.boats)).await
 }
 
 /// Send a test notification by each of shore's routes. Role: admin.

@@ -291,6 +291,7 @@ impl Boat {
             frame_key: world.frame_key.clone(),
             radios: setups(&world.radios[self.station], &world.transfer),
             sample_every: world.load_times.keys().map(|&track| (track, self.role.sample_every)).collect(),
+            may_switch: world.load_times.keys().copied().filter(|_| world.has_may_switch).collect(),
             retention: Retention { deltas: world.kept_deltas, shelved, ..retention },
             seed: self.seeds.random(),
         }

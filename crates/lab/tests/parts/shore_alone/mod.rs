@@ -535,6 +535,7 @@ pub fn settings(id: BoatId, key: Secret<role::Boat>, seed: u64) -> Settings {
             .unwrap(),
         ],
         sample_every: Default::default(),
+        may_switch: Vec::new(),
         retention: Retention {
             releases: MOST_RELEASES,
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),

@@ -36,6 +36,7 @@ impl Activator {
         let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
         self.detector.handle_ended();
         match change.step {
+            Step::Ask { .. } => self.handle_asked(now, out, installed, change, answer),
             // The swap may only be slow.
             Step::Activate { swapped: false } if answer == Answer::DidNotRun && self.hung.swaps > 0 => {
                 self.begin_step(now, out, Change { waits_for_swap: true, ..change }, Step::Swap)
@@ -89,6 +90,7 @@ impl Activator {
     fn put_off(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: Change) {
         if change.forward {
             installed.save_tries(out, &change.release, false);
+            self.moment.end_wait();
             return self.waits.note_unanswered(now);
         }
         // A detector that cannot be given its old version is down, whatever it has just said of a new one.

@@ -1,8 +1,8 @@
 //! Carries one change of version through its steps.
 //!
 //! ```text
-//! forward:   Verify → Check → VerifyAgain → Offer → Swap → Activate → Mark
-//! fallback:  Verify ──────────────────────────────→ Swap → Activate → Mark
+//! forward:   Verify → Check → VerifyAgain → (Ask) → Offer → Swap → Activate → Mark
+//! fallback:  Verify ──────────────────────────────────────→ Swap → Activate → Mark
 //! ```
 //!
 //! - The detector is only ever given a version that has just been verified and is not rolled back. `check` may take
@@ -67,6 +67,10 @@ pub(super) enum Step {
     VerifyAgain {
         passed: bool,
     },
+    /// Only with a `may_switch` command: see [`moment`](super::moment).
+    Ask {
+        is_verified: bool,
+    },
     /// Saves that the detector may get this version. The swap could do that too, but then a log that hangs would keep a revert's swap waiting behind it.
     Offer,
     Swap,
@@ -91,6 +95,7 @@ impl Step {
     pub fn hook(self) -> Option<Hook> {
         match self {
             Self::Check => Some(Hook::Check),
+            Self::Ask { .. } => Some(Hook::MaySwitch),
             Self::Activate { swapped: true } => Some(Hook::Activate),
             // `activate` would load `current`, which is some other version, and say that all was well.
             Self::Activate { swapped: false } => Some(Hook::ActivateFolder),
@@ -132,7 +137,7 @@ impl Activator {
                 let step = if change.forward { Step::VerifyAgain { passed: true } } else { Step::Verify };
                 return self.begin_step(now, out, change, step);
             }
-            Step::Check | Step::Activate { .. } => {}
+            Step::Check | Step::Ask { .. } | Step::Activate { .. } => {}
         }
         self.change = Some(Change { step, step_began: now, ..change });
     }
@@ -190,9 +195,10 @@ impl Activator {
     }
 
     /// A try that the daemon has outlived was no crash.
-    fn take_back_try(&self, out: &mut Outputs, installed: &mut Installed, change: &Change) {
+    pub(super) fn take_back_try(&self, out: &mut Outputs, installed: &mut Installed, change: &Change) {
+        let is_a_try = change.forward && change.step != Step::Ask { is_verified: false };
         // A revert needs the disk, until the detector is stopped.
-        if change.forward && (!self.detector.is_reverting() || self.stop().is_some()) {
+        if is_a_try && (!self.detector.is_reverting() || self.stop().is_some()) {
             installed.save_tries(out, &change.release, false);
         }
     }
@@ -266,10 +272,18 @@ impl Activator {
             }
             // The version is verified once more when the wait has ended.
             Step::VerifyAgain { .. } if !self.waits.may_swap(now) => self.change = Some(change),
-            Step::Verify if change.forward => self.begin_step(now, out, change, Step::Check),
+            Step::Verify if change.forward && !self.moment.has_checked(release) => {
+                self.begin_step(now, out, change, Step::Check)
+            }
+            Step::Verify if change.forward && !self.waits.may_swap(now) => {
+                self.change = Some(Change { step: Step::VerifyAgain { passed: true }, ..change })
+            }
             _ => {
-                let first = if change.forward { Step::Offer } else { Step::Swap };
-                let step = change.swapped.map_or(first, |swapped| Step::Activate { swapped });
+                let step = match change.swapped {
+                    Some(swapped) => Step::Activate { swapped },
+                    None if change.forward => self.step_before_swap(ledger, release),
+                    None => Step::Swap,
+                };
                 self.begin_step(now, out, Change { verified_at: now, ..change }, step)
             }
         }
@@ -333,6 +347,7 @@ impl Activator {
 
     fn fail_to_swap(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: &Change) {
         self.waits.advance_at = self.waits.after_failure(now);
+        self.moment.end_wait();
         self.take_back_try(out, installed, change);
     }
 

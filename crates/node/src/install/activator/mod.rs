@@ -11,6 +11,7 @@ mod change;
 mod choice;
 mod ending;
 mod hung_writes;
+mod moment;
 mod relapses;
 mod reloads;
 mod silence;
@@ -31,6 +32,7 @@ use self::{
     change::{Change, Step},
     choice::{Choice, Facts, choose},
     hung_writes::HungWrites,
+    moment::Moment,
     relapses::Relapses,
     silence::Silence,
     speeds::Speeds,
@@ -75,6 +77,7 @@ pub(crate) struct Activator {
     ending: Option<Time>,
     /// When the detector was last seen to be owed a `stop`.
     owed_at: Time,
+    moment: Moment,
     relapses: Relapses,
     silence: Silence,
     /// How often a reload has come due during the `check` of one version.
@@ -129,6 +132,7 @@ impl Activator {
             unlink_at: now,
             ending: None,
             owed_at: now,
+            moment: Moment::default(),
             relapses: Relapses::default(),
             silence: Silence::default(),
             silent_checks: Streak::default(),
@@ -165,7 +169,8 @@ impl Activator {
             return Err(version);
         }
         if let Some(change) = self.change.as_ref().filter(|change| change.forward) {
-            if change.swapped.is_some() || !change.step.verifies() && change.step != Step::Check {
+            let is_early = change.step.verifies() || matches!(change.step, Step::Check | Step::Ask { .. });
+            if change.swapped.is_some() || !is_early {
                 return Err(change.release.version);
             }
             self.abandon(out, installed);
@@ -212,7 +217,7 @@ impl Activator {
                 self.begin_step(now, out, Change::new(now, release, false, step), step)
             }
             Choice::Forward(release) => {
-                self.advance(now, out, installed, &release.clone());
+                self.advance(now, out, ledger, installed, &release.clone());
                 self.owes_a_try &= is_revert_open;
             }
             Choice::Stay => {
@@ -292,11 +297,20 @@ impl Activator {
         self.ending.is_none() && !self.has_overdue_write() && !is_urgent && !is_fallback_due
     }
 
-    fn advance(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, target: &Release) {
-        if self.waits.may_advance(now, self.startup.began, installed.times_tried(target)) {
+    fn advance(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        installed: &mut Installed,
+        target: &Release,
+    ) {
+        if !self.ask_if_due(now, out, ledger, installed, target)
+            && self.waits.may_advance(now, self.startup.began, installed.times_tried(target))
+        {
             installed.begin_try(out, target);
             let fresh = installed.made_at(target).is_some_and(|at| now - at < BUILD_IS_FRESH);
-            let step = if fresh { Step::Check } else { Step::Verify };
+            let step = if fresh && !self.moment.has_checked(target) { Step::Check } else { Step::Verify };
             self.begin_step(now, out, Change::new(now, target, true, step), step);
         }
     }

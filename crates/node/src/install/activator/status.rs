@@ -94,8 +94,9 @@ impl Activator {
         self.chosen.is_some() || self.change.is_some()
     }
 
+    /// Asking `may_switch` does not count, since it can go on for days. It must keep away no sample, and no config.
     pub fn is_changing(&self) -> bool {
-        self.change.is_some()
+        self.change.as_ref().is_some_and(|change| !matches!(change.step, Step::Ask { .. }))
     }
 
     /// While a version is being verified, no other job may be put before its offer. The job could run between the last read

@@ -164,7 +164,7 @@ impl Aboard {
             Hook::Activate => self.restart_detector(),
             Hook::ActivateFolder => self.has = self.read(&call.folder),
             Hook::Stop => self.has = None,
-            Hook::Check | Hook::Health => {}
+            Hook::Check | Hook::MaySwitch | Hook::Health => {}
         }
         assert!(
             !call.hook.loads() || answer != Answer::Passed || self.has == Some(call.version.0),

@@ -20,6 +20,8 @@ use tempfile::TempDir;
 
 pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 20_000))));
 
+/// This file stands for a config that has the command, and so outlasts a restart.
+const HAS_MAY_SWITCH: &str = "has-may-switch";
 const NEIGHBOUR: BoatId = BoatId(2);
 static NEIGHBOURS_KEY: LazyLock<Secret<role::Boat>> = LazyLock::new(|| Secret::from_seed([5; 32]));
 
@@ -79,6 +81,11 @@ impl Bench {
 
     pub fn restart(self) -> Self {
         self.restart_alone().in_earshot()
+    }
+
+    /// From its next start on, the boat has a `may_switch` command.
+    pub fn set_may_switch(&self) {
+        std::fs::write(self.path(HAS_MAY_SWITCH), "").unwrap();
     }
 
     /// The boat hears no station until the test says so.
@@ -189,6 +196,9 @@ impl Bench {
                 frame_key: FrameKey([0; 32]),
                 radios,
                 sample_every: sample_every.map(|every| (TrackName::DEFAULT, every)).into_iter().collect(),
+                may_switch: Vec::from_iter(
+                    folder.path().join(HAS_MAY_SWITCH).exists().then_some(TrackName::DEFAULT),
+                ),
                 retention: Retention::BOAT,
                 seed: 1 + shift(),
             },

@@ -1,0 +1,165 @@
+//! A boat with a `may_switch` command moves forward only when that says yes.
+//!
+//! ```text
+//! … Check → VerifyAgain → Ask ─ yes → Offer → Swap …
+//!                          ↑└── no ─→ (rest) → Ask ─ no ─→ (rest) → Ask …
+//!                          └───────── Verify ←──┴─ yes
+//! ```
+//!
+//! - The last thing before a swap is a yes, and the last thing before that is a verification.
+//! - Waiting costs no reads, writes or samples, and a `check` that has passed is not run again.
+//! - A boat that runs no model does not ask, and neither does one that a waiver names.
+//! - An answer says nothing of the version.
+
+use std::time::Duration;
+
+use driftnet_base::Time;
+use driftnet_release::{MaySwitch, Release, ReleaseId, Version};
+
+use super::{Activator, Change, Installed, Step};
+use crate::{
+    install::timers::{ASK_AGAIN, ASK_AGAIN_AFTER_FAILURE, ASKING_FAILS_AFTER},
+    ledger::Ledger,
+    output::{Answer, Event, Outputs},
+};
+
+#[derive(Default)]
+pub(super) struct Moment {
+    has_command: bool,
+    /// The release that has passed its `check`, and has yet to be offered.
+    checked: Option<ReleaseId>,
+    wait: Option<Wait>,
+}
+
+/// Lasts from the first "not now" until the version has loaded, or is no longer the next.
+struct Wait {
+    version: Version,
+    since: Time,
+    /// How long earlier runs of the daemon had waited.
+    inherited: Duration,
+    ask_at: Time,
+    failing_since: Option<Time>,
+}
+
+impl Wait {
+    fn new(now: Time, version: Version, inherited: Duration) -> Self {
+        Self { version, since: now, inherited, ask_at: now, failing_since: None }
+    }
+
+    fn length(&self, now: Time) -> Duration {
+        now - self.since + self.inherited
+    }
+}
+
+impl Moment {
+    pub fn has_checked(&self, release: &Release) -> bool {
+        self.checked == Some(release.id())
+    }
+
+    /// Something other than the command now keeps the boat from switching.
+    pub fn end_wait(&mut self) {
+        self.wait = None;
+    }
+}
+
+impl Activator {
+    /// Call at the start if the track has the command, with the wait that an earlier run has saved.
+    pub fn ask_before_switching(&mut self, now: Time, saved: Option<(Version, Duration)>) {
+        let wait = saved.map(|(version, waited)| Wait::new(now, version, waited));
+        self.moment = Moment { has_command: true, checked: None, wait };
+    }
+
+    /// Takes the version that the boat is to move to next, whether or not its turn has come.
+    pub fn follow_goal(&mut self, next: Option<&Release>) {
+        self.moment.wait.take_if(|wait| next.is_none_or(|it| it.version != wait.version));
+    }
+
+    /// The version whose switch is being put off, and for how long it has been.
+    pub fn put_off_switch(&self, now: Time) -> Option<(Version, Duration)> {
+        self.moment.wait.as_ref().map(|wait| (wait.version, wait.length(now)))
+    }
+
+    /// What to report. A boat on hold does not ask, and its hold says why it waits.
+    pub fn may_switch(&self, now: Time) -> MaySwitch {
+        match self.moment.wait.as_ref().filter(|_| self.held_for(now).is_zero()) {
+            Some(wait) => MaySwitch::NotNow {
+                waited_s: wait.length(now).as_secs().try_into().unwrap_or(u32::MAX),
+                is_failing: wait.failing_since.is_some_and(|since| wait.ask_at - since >= ASKING_FAILS_AFTER),
+            },
+            None if self.moment.has_command => MaySwitch::Idle,
+            None => MaySwitch::Unset,
+        }
+    }
+
+    fn must_ask(&self, ledger: &Ledger, release: &Release) -> bool {
+        self.moment.has_command
+            && self.running().is_some_and(|it| it.model != Release::blank().model)
+            && !ledger.waives(release, self.boat)
+    }
+
+    /// Asks again if the boat is waiting to switch to this version, and has rested. Returns whether it is waiting.
+    pub(super) fn ask_if_due(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        installed: &Installed,
+        target: &Release,
+    ) -> bool {
+        if !self.must_ask(ledger, target) {
+            self.moment.end_wait();
+        }
+        let Some(wait) = self.moment.wait.as_ref().filter(|_| self.moment.has_checked(target)) else {
+            return false;
+        };
+        if now >= wait.ask_at
+            && self.waits.may_advance(now, self.startup.began, installed.times_tried(target))
+        {
+            let step = Step::Ask { is_verified: false };
+            self.begin_step(now, out, Change::new(now, target, true, step), step);
+        }
+        true
+    }
+
+    /// The step after the last verification of a move forward.
+    pub(super) fn step_before_swap(&mut self, ledger: &Ledger, release: &Release) -> Step {
+        self.moment.checked = self.must_ask(ledger, release).then(|| release.id());
+        self.moment.checked.map_or(Step::Offer, |_| Step::Ask { is_verified: true })
+    }
+
+    pub(super) fn handle_asked(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        change: Change,
+        answer: Answer,
+    ) {
+        if answer != Answer::Passed {
+            self.take_back_try(out, installed, &change);
+            return self.wait_for_a_moment(now, out, change.release.version, answer == Answer::DidNotRun);
+        }
+        self.moment.wait.iter_mut().for_each(|wait| wait.failing_since = None);
+        if change.step == (Step::Ask { is_verified: false }) {
+            installed.begin_try(out, &change.release);
+            self.begin_step(now, out, change, Step::Verify);
+        } else if self.waits.may_swap(now) {
+            self.moment.checked = None;
+            self.begin_step(now, out, change, Step::Offer);
+        } else {
+            self.change = Some(Change { step: Step::VerifyAgain { passed: true }, ..change });
+        }
+    }
+
+    fn wait_for_a_moment(&mut self, now: Time, out: &mut Outputs, version: Version, has_failed: bool) {
+        let wait = self.moment.wait.take().filter(|wait| wait.version == version).unwrap_or_else(|| {
+            out.event(Event::AwaitingMoment { version });
+            Wait::new(now, version, Duration::ZERO)
+        });
+        let ask_at = now + if has_failed { ASK_AGAIN_AFTER_FAILURE } else { ASK_AGAIN };
+        let failing_since = has_failed.then(|| wait.failing_since.unwrap_or(now));
+        self.moment.wait = Some(Wait { ask_at, failing_since, ..wait });
+        // The wait may last for days, in which the boat can meet a station that knows of a rollback.
+        self.waits.ready_since = None;
+    }
+}

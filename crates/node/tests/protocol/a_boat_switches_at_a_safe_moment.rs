@@ -1,0 +1,152 @@
+//! One boat with a `may_switch` command.
+
+use std::time::Duration;
+
+use driftnet_node::{Activity, Answer, Hook};
+use driftnet_release::{BitSet, Epoch, MaySwitch, Stage, TrackName, Version};
+
+use crate::{
+    aboard::{Aboard, obeys},
+    bench::FLEET,
+};
+
+/// A detector that obeys, with a `may_switch` that gives this answer, or hangs.
+fn asking(answer: Option<Answer>) -> impl Fn(Hook, u32) -> Option<Answer> + Copy {
+    move |hook, version| if hook == Hook::MaySwitch { answer } else { obeys(hook, version) }
+}
+
+const NO: Option<Answer> = Some(Answer::Failed);
+
+/// The boat runs version 2, and has been told "not now" for a minute about version 3.
+fn waiting() -> Aboard {
+    let boat = Aboard::on(2);
+    boat.bench.set_may_switch();
+    let mut boat = boat.restart();
+    boat.pass(30, asking(NO));
+    assert_eq!((boat.says(), state(&boat), count(&boat, Hook::MaySwitch)), (Some(2), MaySwitch::Idle, 0));
+    boat.deliver(3);
+    boat.pass(60, asking(NO));
+    assert!(boat.says() == Some(2) && state(&boat).is_waiting());
+    boat
+}
+
+fn state(boat: &Aboard) -> MaySwitch {
+    boat.bench.node.status().may_switch
+}
+
+fn count(boat: &Aboard, hook: Hook) -> usize {
+    boat.calls.iter().filter(|call| call.0 == hook).count()
+}
+
+fn waive(boat: &mut Aboard, number: u16) {
+    let stage = Stage::for_all(boat.version(3).release.id(), Version(3), Epoch::FIRST);
+    let waiver = Stage { boats: Some(BitSet::from_iter([number])), retry: number, ..stage }.into_waiver();
+    boat.bench.hear(&waiver.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+}
+
+#[test]
+fn a_gap_of_a_few_seconds_will_do_and_check_runs_once() {
+    let mut boat = waiting();
+    boat.pass(3, obeys);
+    assert_eq!((boat.has, count(&boat, Hook::Check)), (Some(3), 1));
+    assert_eq!(boat.calls.last_chunk(), Some(&[(Hook::MaySwitch, 3), (Hook::Activate, 3)]));
+    boat.pass(2, obeys);
+    assert_eq!((state(&boat), boat.refused.len()), (MaySwitch::Idle, 0));
+}
+
+#[test]
+fn a_yes_that_is_taken_back_during_the_verification_does_not_count() {
+    let (mut boat, mut yeses) = (waiting(), 1);
+    boat.pass(60, |hook, version| match hook {
+        Hook::MaySwitch => Some(Answer::of(std::mem::take(&mut yeses) == 1)),
+        _ => obeys(hook, version),
+    });
+    assert_eq!((boat.has, count(&boat, Hook::Check), yeses), (Some(2), 1, 0));
+}
+
+#[test]
+fn what_rots_during_the_wait_is_repaired_and_not_blamed() {
+    let mut boat = waiting();
+    boat.corrupt(3);
+    boat.pass_until(obeys, |boat| boat.has != Some(2));
+    assert_eq!((boat.has, count(&boat, Hook::Check), boat.refused.len()), (Some(3), 1, 0));
+}
+
+#[test]
+fn a_rollback_interrupts_the_asking_and_its_revert_does_not_ask() {
+    for (rolled_back, runs) in [(2, 1), (3, 2)] {
+        let mut boat = waiting();
+        boat.pass_until(asking(None), |boat| boat.is_calling(Hook::MaySwitch, 3));
+        boat.roll_back(rolled_back);
+        assert!(!boat.is_calling(Hook::MaySwitch, 3));
+        boat.pass(3, asking(None));
+        assert_eq!((boat.has, state(&boat).is_waiting()), (Some(runs), rolled_back == 2));
+    }
+}
+
+#[test]
+fn a_boat_with_no_model_running_does_not_ask() {
+    let mut boat = waiting().restart();
+    boat.calls.clear();
+    let loads_only_the_new =
+        |hook: Hook, version| Some(Answer::of(hook != Hook::MaySwitch && (!hook.loads() || version == 3)));
+    boat.pass_until(loads_only_the_new, |boat| boat.says() == Some(3));
+    assert_eq!(count(&boat, Hook::MaySwitch), 0);
+}
+
+#[test]
+fn a_command_that_keeps_failing_is_told_of_and_blames_no_version() {
+    let mut boat = waiting();
+    boat.pass(60, asking(Some(Answer::DidNotRun)));
+    assert!(!state(&boat).is_failing());
+    boat.pass(80, asking(Some(Answer::DidNotRun)));
+    assert!(state(&boat).is_failing() && boat.has == Some(2) && boat.refused.is_empty());
+    boat.pass(12, asking(NO));
+    assert!(state(&boat).is_waiting() && !state(&boat).is_failing());
+}
+
+#[test]
+fn a_command_that_hangs_keeps_no_config_away() {
+    let mut boat = waiting();
+    boat.pass_until(asking(None), |boat| boat.is_calling(Hook::MaySwitch, 3));
+    assert_eq!(boat.bench.node.activity(TrackName::DEFAULT), Activity::Running);
+    assert!(!boat.bench.node.has_move_due(TrackName::DEFAULT));
+}
+
+#[test]
+fn a_waiver_counts_only_for_the_boats_that_it_names() {
+    let mut boat = waiting();
+    waive(&mut boat, 2);
+    boat.pass(30, asking(NO));
+    assert_eq!(boat.has, Some(2));
+    waive(&mut boat, 1);
+    boat.pass(3, asking(NO));
+    assert_eq!((boat.has, count(&boat, Hook::Check)), (Some(3), 1));
+}
+
+#[test]
+fn a_hold_outranks_a_yes_and_a_waiver_and_costs_no_second_check() {
+    let mut boat = waiting();
+    boat.pass_until(asking(None), |boat| boat.is_calling(Hook::MaySwitch, 3));
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(60)).unwrap();
+    boat.bench.wait(0.0);
+    waive(&mut boat, 1);
+    boat.pass(58, obeys);
+    assert_eq!((boat.has, state(&boat)), (Some(2), MaySwitch::Idle));
+    boat.pass(5, obeys);
+    assert_eq!((boat.has, count(&boat, Hook::Check)), (Some(3), 1));
+}
+
+#[test]
+fn restarts_neither_reset_the_age_nor_count_against_the_version() {
+    let mut boat = waiting();
+    for minutes in 1..=5 {
+        boat.pass(70, asking(NO));
+        boat = boat.restart();
+        boat.pass(1, asking(NO));
+        assert!(state(&boat).waited_s() >= Some(60 * minutes), "{:?}", state(&boat));
+    }
+    boat.pass(30, asking(NO));
+    boat.pass(3, obeys);
+    assert_eq!((boat.has, boat.refused.len()), (Some(3), 0));
+}
