@@ -2,6 +2,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `history` | Defines the questions about what boats ran when, and finds their answers. |
 //! | `requests` | Defines the requests and the replies, and how they are written. |
 //! | `client` | Carries a request by the control socket, or by the API. |
 //! | `api`, `certificate` | Hold the API's tokens, its client, and the certificate by which shore is known. |
@@ -17,6 +18,7 @@ pub mod archive;
 pub mod bundle;
 pub mod certificate;
 mod client;
+pub mod history;
 pub mod operations;
 mod requests;
 pub mod status;

@@ -8,6 +8,7 @@
 //! | `identity`, `keys`, `anchor` | Read and write keys, and what else says who a station is. |
 //! | `data`, `replica`, `unsaved`, `lock`, `owner`, `files`, `timed` | Open a station's two places, and write files that survive a power cut. |
 //! | `lease` | Read the holds that a boat has saved. |
+//! | `history` | Keep shore's history in SQLite, in both places. |
 //! | `own_tracks`, `slots`, `kept_slots` | Find the releases of Driftnet's own program and config. |
 //! | `radio_socket`, `probe`, `sockets` | Open a radio, ask who hears it, and find the control socket. |
 
@@ -22,6 +23,7 @@ mod deadline_disk;
 mod errors;
 pub mod file_list;
 pub mod files;
+pub mod history;
 pub mod identity;
 pub mod kept_slots;
 pub mod keys;

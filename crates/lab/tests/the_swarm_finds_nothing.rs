@@ -114,6 +114,11 @@ fn when_boats_wait_for_a_safe_moment() {
 }
 
 #[test]
+fn where_every_time_in_shores_history_is_checked() {
+    play(swarm::DATED.start..swarm::DATED.start + 30);
+}
+
+#[test]
 fn on_several_radios() {
     let seeds = swarm::SEVERAL_RADIOS.start..swarm::SEVERAL_RADIOS.start + 30;
     assert_eq!(swarm::drawn(seeds.clone()).unwrap().count("radios", "several"), 30);

@@ -54,6 +54,13 @@ impl<E: From<Event>> Outputs<E> {
         Some(output)
     }
 
+    /// Whether a command for the track's detector has yet to be taken.
+    pub(crate) fn has_command(&self, track: TrackName) -> bool {
+        self.queue
+            .iter()
+            .any(|it| matches!(it, Queued::Output(Output::Detector(call)) if call.track == track))
+    }
+
     /// The next notice, unless an output is ahead of it.
     pub fn pop_notice(&mut self) -> Option<Notice> {
         match self.queue.pop_front()? {

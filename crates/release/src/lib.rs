@@ -19,6 +19,7 @@ mod hash;
 mod hook;
 mod index;
 mod instruction;
+pub mod journal;
 mod keys;
 mod log_piece;
 mod manifest;

@@ -84,6 +84,7 @@ pub struct MissingList {
     /// How many boats report to each shore, on average. The more there are, the longer they spread their news.
     pub boats_per_shore: u16,
     /// The boats that have [asked](crate::Waiting::Shore) whether shore hears them, each with its report's `boot`.
+    /// The [receipts](crate::journal::Tag::answer) for pieces of journals follow them.
     pub answered: Vec<(BoatId, u16)>,
     pub instructions: Vec<Instruction>,
 }

@@ -77,6 +77,7 @@ pub(crate) mod kind {
     pub const TRACK_SUMMARY: u8 = 49;
     pub const WARRANT: u8 = 50;
     pub const LOG_PIECE: u8 = 51;
+    pub const JOURNAL_PIECE: u8 = 52;
     pub const CHECKPOINT: u8 = 60;
     pub const ECHO: u8 = 61;
     pub const UNIQUE_CHARTER: u8 = 70;

@@ -16,6 +16,7 @@
 //! | `alerts` | What needs the operator. |
 //! | `rollout` | Draws stages, judges them, and finds the step that a verdict calls for. |
 //! | `instructions` | Holds and requests for logs, which the lists carry. |
+//! | `history` | Has the boats' journals filed, and answers them. |
 //! | `proof` | Whether shore has shown that it lacks nothing that was confirmed. |
 //! | `recovery` | Keeps shore safe after a start, a restore or a rotation, while it may know less than it did. |
 //! | `cluster` | Makes several shores act as one. |
@@ -43,6 +44,7 @@ mod decisions;
 mod delivery;
 mod desk;
 mod findings;
+mod history;
 mod instructions;
 mod keys;
 mod lists;

@@ -168,3 +168,15 @@ pub(crate) const ARCHIVE_SYNC_INTERVAL: Duration = seconds(10);
 pub(crate) const LONGEST_RUSH: Duration = seconds(4);
 /// In a lull no shore begins an order, so one that is far from etcd has time to read the log and then write to it.
 pub(crate) const LULL: Duration = seconds(1);
+
+// The history.
+
+/// Receipts for the boats' journals bring a list forward to this long after the last.
+pub(crate) const RECEIPT_LIST_INTERVAL: Duration = seconds(30);
+/// The bounds on the time between two reports of a boat that the history keeps, while they say much the same.
+pub(crate) const MIN_READING_INTERVAL: Duration = seconds(20);
+pub(crate) const MAX_READING_INTERVAL: Duration = seconds(3600);
+/// A report is not kept if the list that it names had been replaced for this long, since it may have lain in a relay.
+pub(crate) const READING_DELAY: Duration = seconds(180);
+/// Several shores compare one boat's chronicle this often, so a round of 900 boats takes half an hour.
+pub(crate) const CHRONICLE_INTERVAL: Duration = seconds(2);

@@ -79,6 +79,8 @@ pub struct Contents {
     pub slowest_load_s: u32,
     /// How much shore has counted of its holds and holdbacks, in its own format. `None` if that cannot be read.
     pub countdowns: Option<Bytes>,
+    /// A boat's journal of loads and stops on every track, in the node's own format. `None` if that cannot be read.
+    pub journal: Option<Bytes>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
     /// Those of `records` that only the second place held. `None` if the store has no second place.
@@ -125,6 +127,7 @@ impl Contents {
             stop_owed_for: None,
             slowest_load_s: 0,
             countdowns: None,
+            journal: None,
             notes: Vec::new(),
             from_second: None,
             second_is_unread: false,

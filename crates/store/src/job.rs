@@ -96,6 +96,8 @@ pub enum Job {
     SaveCountdowns(Bytes),
     /// Replaces the data folder's [`ServiceRecord`](crate::ServiceRecord). No record or revert waits for it.
     SaveServiceRecord(Bytes),
+    /// Replaces [`Contents::journal`](crate::Contents::journal). No record or revert waits for it.
+    SaveJournal(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -204,6 +206,7 @@ impl Job {
             Self::SaveStarts(..)
             | Self::SaveMeasurements(..)
             | Self::SaveHold(..)
+            | Self::SaveJournal(_)
             | Self::SaveServiceRecord(_) => Lane::Spares,
         }
     }
@@ -254,6 +257,7 @@ pub enum Done {
     SaveMeasurements(TrackName, Result<(), JobError>),
     SaveHold(TrackName, Result<(), JobError>),
     SaveServiceRecord(Result<(), JobError>),
+    SaveJournal(Result<(), JobError>),
     SaveSlowestLoad(TrackName, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),

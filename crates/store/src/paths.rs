@@ -19,6 +19,7 @@ pub const SERVICE_RECORD: &str = "service-record";
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
 pub(crate) const COUNTDOWNS: &str = "countdowns";
 pub(crate) const STARTS: &str = "starts";
+pub(crate) const JOURNAL: &str = "journal";
 pub(crate) const MEASUREMENTS: &str = "measurements";
 pub(crate) const SHORE_HOLD: &str = "shore-hold";
 pub(crate) const SUMMARY: &str = "summary";

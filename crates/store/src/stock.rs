@@ -41,6 +41,7 @@ impl Stock<'_> {
         let number =
             |file| dispensable(file).and_then(|it| it[..].try_into().ok()).map_or(0, u32::from_le_bytes);
         contents.countdowns = dispensable(paths::COUNTDOWNS);
+        contents.journal = track.is_default().then(|| dispensable(paths::JOURNAL)).flatten();
         contents.measurements = dispensable(paths::MEASUREMENTS);
         contents.latest_summary =
             dispensable(paths::SUMMARY).and_then(|it| Summary::verify(&it, &contents.trust).ok());

@@ -276,6 +276,10 @@ impl Store {
                 let result = self.drafts.save(&*self.disk, paths::SERVICE_RECORD.as_ref(), &bytes);
                 Done::SaveServiceRecord(result.map_err(Into::into))
             }
+            Job::SaveJournal(bytes) => {
+                let result = self.drafts.save(&*self.disk, paths::JOURNAL.as_ref(), &bytes);
+                Done::SaveJournal(result.map_err(Into::into))
+            }
             Job::SaveStarts(track, count) => {
                 Done::SaveStarts(track, self.save_number(&of_track(paths::STARTS, track), count))
             }

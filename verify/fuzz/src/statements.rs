@@ -4,6 +4,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use driftnet_history::{Chronicle, DatedPiece, Timeline, When};
 use driftnet_node::{Ledger, RadioKind};
 use driftnet_release::*;
 use ed25519_dalek::{Signer, SigningKey};
@@ -28,6 +29,11 @@ pub fn run(input: &[u8]) {
     let _ = MissingList::verify(&[&statement[..], input].concat(), ledger.trust());
     if let Ok(piece) = LogPiece::verify(&statement, &roster(), ledger.trust()) {
         assert!(!LogPiece::unpack(&piece.bytes).chars().any(|it| it.is_control() && !"\n\t".contains(it)));
+    }
+    if let Ok(piece) = journal::Piece::verify(&statement, &roster(), ledger.trust()) {
+        let mut chronicle = Chronicle::default();
+        DatedPiece::new(&piece, journal::Tag::of(input), When::exactly(1 << 40)).file(&mut chronicle);
+        assert!(!Timeline::new(chronicle, Default::default()).at(1 << 39).is_empty());
     }
     if MissingList::verify(&statement, ledger.trust()).is_ok() {
         let mut boat = Station::new(id, RadioKind::Channel);
@@ -137,6 +143,16 @@ pub(crate) fn question() -> Bytes {
     Question { stamp: Stamp::default(), asked: BitSet::full(3), licence }.sign(&key, &FLEET.trust)
 }
 
+fn journal_piece() -> Bytes {
+    use journal::{BootId, Deed, Entry, Page, Piece, RunId};
+    let entries = vec![Entry { uptime_ms: 5, unix_s: 6, track: Default::default(), deed: Deed::Stopped }];
+    let (boat, boot) = (BoatId(1), BootId(2));
+    let pages = vec![Page { run: RunId(3), follows: Some(RunId(4)), boot, first: 0, entries, until_ms: 7 }];
+    let piece =
+        Piece { boat, is_oldest: true, wants_receipt: true, boot, uptime_ms: 8, last_list: None, pages };
+    piece.sign(&boat_key(boat), &FLEET.trust)
+}
+
 pub fn seeds() -> Vec<Vec<u8>> {
     let trust = &FLEET.trust;
     let changes = [
@@ -151,6 +167,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         missing_list(),
         question(),
         LogPiece::cut(b"started\n", BoatId(1), 1, &boat_key(BoatId(1)), trust).remove(0),
+        journal_piece(),
         LICENCE.clone(),
         trust.bytes().clone(),
         Crossing::new([].into(), trust, vec![report()]).sign(&FLEET.root, trust).unwrap(),

@@ -22,6 +22,7 @@ use driftnet_shore::{BoatLog, FleetView, Order, Patience, Token};
 use crate::{
     api::{Link, Shores},
     bundle::{SHORT_BUNDLE, has_a_delta},
+    history::{History, Question},
     requests::{About, Call, MISMATCH, Refused, Reply, Request, Silent, Unanswered, Who, ledgers_from, wire},
     status::StationStatus,
 };
@@ -220,6 +221,11 @@ impl Client {
     pub fn boat_logs(&self, boats: BTreeSet<BoatId>) -> Result<Vec<BoatLog>> {
         let Reply::BoatLogs(logs) = self.ask(Request::BoatLogs(boats))? else { bail!(MISMATCH) };
         Ok(logs)
+    }
+
+    pub fn history(&self, question: Question) -> Result<History> {
+        let Reply::History(answer) = self.ask(Request::History(question))? else { bail!(MISMATCH) };
+        Ok(answer?)
     }
 
     pub fn test_notify(&self) -> Result<Vec<String>> {

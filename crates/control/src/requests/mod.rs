@@ -23,7 +23,10 @@ pub use self::{
     traffic::{RadioTraffic, Traffic},
     who::Who,
 };
-use crate::certificate::{Authority, Pin};
+use crate::{
+    certificate::{Authority, Pin},
+    history,
+};
 
 pub(crate) const MISMATCH: &str = "the station's reply does not fit the request";
 
@@ -67,13 +70,14 @@ pub enum Request {
     Tokens,
     /// The last log that each of these boats has sent to shore.
     BoatLogs(BTreeSet<BoatId>),
+    History(history::Question),
 }
 
 impl Request {
     /// The least role that a token needs for this. `None` means that only the station's own user may ask.
     pub fn role(&self) -> Option<Role> {
         match self {
-            Self::About | Self::Status | Self::Records | Self::Outline => Some(Role::View),
+            Self::About | Self::Status | Self::Records | Self::Outline | Self::History(_) => Some(Role::View),
             Self::Submit | Self::Delta(_) | Self::Model(_) | Self::FileList(_) | Self::Doubt(_) => {
                 Some(Role::Release)
             }
@@ -118,6 +122,7 @@ impl Request {
                 | Outline
                 | Tokens
                 | BoatLogs(_)
+                | History(_)
                 | FileList(_)
                 | Order(self::Order::Abort(_))
         )
@@ -193,6 +198,7 @@ pub enum Reply {
     /// Part of a download. Further replies follow, and the last says how the download ended.
     Piece(Bytes),
     BoatLogs(Vec<BoatLog>),
+    History(Result<history::History, history::Unanswerable>),
 }
 
 /// What commands need to know of a station whose config they may not have.

@@ -7,6 +7,7 @@ mod fleet;
 mod headline;
 mod health;
 pub mod held_back;
+mod history;
 mod instructions;
 mod moment;
 pub mod news;

@@ -9,7 +9,7 @@ use std::{
 
 use driftnet_node::{CrewsHold, Position, RadioNumber};
 use driftnet_release::{Diagnosis, Signature, TrackName};
-use driftnet_store::{Done, Remembered};
+use driftnet_store::{Done, Place, Remembered};
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
     io::Errno,
@@ -28,6 +28,7 @@ pub enum Input {
     /// Something other than the node's last command may have changed what the track's detector has.
     DetectorInDoubt(TrackName),
     Diagnosis(TrackName, Diagnosis),
+    Filed(Place, driftnet_history::Filed),
     /// What is left of a hold by the crew, which the second place was too slow to tell of at the start.
     HeldFor(TrackName, CrewsHold),
     Launcher(driftnet_launcher::protocol::ToDaemon),

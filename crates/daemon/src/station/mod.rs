@@ -51,6 +51,7 @@ use driftnet_host::{
     anchor,
     config::Config,
     data::Data,
+    history::Clerks,
     identity::{self, Nameplate},
     last_config::{self, NoData},
     own_tracks,
@@ -182,12 +183,15 @@ fn start(
 
     let upgrader = Upgrader::new(launcher.cloned(), config, id, &mut contents)?;
     stop_deadline::recall(config, &mut contents)?;
-    let clock = Clock::start();
+    let clock = Clock::start()?;
     let unix_s = driftnet_host::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
     let bookmark = (role == Role::Shore).then(|| Keeper::start(config, &charter, &mut node)).transpose()?;
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
+    let answers = post.clone();
+    let answer = move |place, filed| answers.send(Input::Filed(place, filed));
+    let clerks = (role == Role::Shore).then(|| Clerks::start(&replicas, &charter, answer)).transpose()?;
     let station = ProtocolLoop {
         sharers: Sharer::for_each_channel(config, &mut node, &post)?,
         handover: None,
@@ -202,6 +206,7 @@ fn start(
         operator: Operator::new(name.clone(), access),
         signers,
         boat_logs,
+        clerks,
         awaits_second,
         bookmark,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,

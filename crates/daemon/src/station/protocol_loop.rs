@@ -8,9 +8,16 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_host::{own_tracks::kind_of, replica::bookmark, unix_s, unsaved::Unsaved};
-use driftnet_node::{DetectorCall, Event, Output, RadioNumber, Time, wire::MAX_DATAGRAM};
-use driftnet_release::TrackName;
+use driftnet_history::Filing;
+use driftnet_host::{
+    history::Clerks,
+    own_tracks::kind_of,
+    replica::{bookmark, boot_clock},
+    unix_s,
+    unsaved::Unsaved,
+};
+use driftnet_node::{DetectorCall, Event, HostClocks, Output, RadioNumber, Time, wire::MAX_DATAGRAM};
+use driftnet_release::{Hash, TrackName, journal::BootId};
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
@@ -46,6 +53,8 @@ pub struct ProtocolLoop {
     pub unsaved: Option<Unsaved>,
     pub operator: Operator,
     pub boat_logs: BoatLogs,
+    /// Only at shore.
+    pub clerks: Option<Clerks>,
     pub signers: Signers,
     /// What the second place held at the start has yet to come.
     pub awaits_second: bool,
@@ -59,6 +68,7 @@ impl ProtocolLoop {
     /// Returns when a signal has asked it to, and the node has nothing left that it must finish.
     pub fn run(mut self, inbox: &Inbox) -> Result<()> {
         let mut watchdog = SystemdWatchdog::ready();
+        self.node.handle_host_clocks(self.clock.now(), self.clock.of_host());
         self.upgrader.tell_of_returns(&self.node, &mut self.tracks);
         self.carry_out();
         while !self.node.may_end() {
@@ -75,6 +85,7 @@ impl ProtocolLoop {
             let ready = inbox.sleep(self.radios.sockets(), timeout)?;
             self.node.set_wall_clock(self.clock.now(), unix_s());
             self.node.handle_time_of_day(self.clock.now(), unix_micros());
+            self.node.handle_host_clocks(self.clock.now(), self.clock.of_host());
             RadioNumber::all()
                 .filter(|it| ready.datagrams[it.index()])
                 .for_each(|it| self.receive_waiting(it));
@@ -113,6 +124,7 @@ impl ProtocolLoop {
             }
             Input::DetectorInDoubt(track) => node.doubt_detector(track),
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
+            Input::Filed(place, filed) => node.handle_filed(place, filed),
             Input::HeldFor(track, hold) => node.resume_hold(track, hold),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
             Input::Operator(call) => self.operator.serve(call, node, now),
@@ -157,6 +169,12 @@ impl ProtocolLoop {
             std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
         }
         self.boat_logs.serve(&mut self.node);
+        // The scores of the program and the config say nothing, and would triple the size of the history.
+        let is_wanted =
+            |it: &Filing| !matches!(it, Filing::Reading(_, track, _) if kind_of(*track).is_some());
+        for filing in std::iter::from_fn(|| self.node.poll_filing()).filter(is_wanted) {
+            self.clerks.as_ref().expect("only shore files anything").file(filing);
+        }
         while let Some(request) = self.node.poll_signing_request() {
             if let Err(why) = self.signers.ask(request) {
                 self.node.handle_signature(self.clock.now(), request, Err(why));
@@ -238,11 +256,17 @@ fn unix_micros() -> u64 {
 }
 
 /// Monotonic: setting the wall clock changes nothing but the log's timestamps.
-pub struct Clock(Instant);
+pub struct Clock(Instant, BootId);
 
 impl Clock {
-    pub fn start() -> Self {
-        Self(Instant::now())
+    /// If the kernel does not name its boot, this run's uptimes are compared with no other's.
+    pub fn start() -> Result<Self> {
+        let boot = boot_clock::this_boot().map(|name| Hash::of(name.as_bytes()).short() as u32);
+        Ok(Self(Instant::now(), BootId(boot.or_else(|_| getrandom::u32())?)))
+    }
+
+    fn of_host(&self) -> HostClocks {
+        HostClocks { boot: self.1, uptime: boot_clock::since_boot(), unix_s: unix_s() }
     }
 
     pub fn now(&self) -> Time {

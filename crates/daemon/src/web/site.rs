@@ -133,6 +133,23 @@ macro_rules! holders_by_role {
 
 holders_by_role!(MayView => View, MayRelease => Release, MayAdminister => Admin);
 
+/// Admits whoever may see the dashboard, to a route that reads its query itself.
+pub struct MayLook(pub Holder);
+
+impl FromRequestParts<Site> for MayLook {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, site: &Site) -> Result<Self, HttpError> {
+        Viewer::from_request_parts(parts, site).await?;
+        let who = parts.extensions.get::<Visitor>().and_then(|it| it.who.clone());
+        Ok(Self(Holder {
+            track: None,
+            who: who.unwrap_or(Who::Dashboard(String::new())),
+            site: site.clone(),
+        }))
+    }
+}
+
 impl Holder {
     fn with_role(role: Role, parts: &Parts, site: &Site) -> Result<Self, HttpError> {
         let who = parts

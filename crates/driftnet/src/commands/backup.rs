@@ -11,7 +11,7 @@ use clap::Args;
 use driftnet_control::{
     Client, Request, archive,
     operations::{
-        backup::{copy_station, gaps, make, remote, summary, sums, verify},
+        backup::{Source, copy_station, gaps, make, remote, summary, sums, verify},
         timers,
     },
 };
@@ -89,7 +89,7 @@ impl Restore {
         let remembered = data::read_second(&second, timers::BACKUP_SECOND_PLACE_TIMEOUT)
             .with_context(|| format!("cannot read {}; to do without it, take it away", second.display()))?;
         let check = || {
-            busy("Copying", || copy_station(&file, &identity, &data, draft.path()))?;
+            busy("Copying", || copy_station(&file, &identity, &data, draft.path(), Source::Backup))?;
             busy("Comparing", || sums::check(&self.backup, draft.path()))?;
             busy("Verifying", || verify(draft.path(), remembered.clone()))
         };

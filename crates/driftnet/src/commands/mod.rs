@@ -14,6 +14,7 @@ mod export;
 mod fit;
 mod fleet;
 mod guard;
+mod history;
 mod hold;
 mod introduced;
 mod label;
@@ -129,6 +130,8 @@ enum Command {
     Hold(hold::Hold),
     /// From shore, fetch the end of boats' logs, with the output of their detectors' commands
     Logs(logs::Logs),
+    /// From shore, show which model boats ran when
+    History(history::History),
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
     Status(status::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
@@ -219,6 +222,7 @@ impl Cli {
             Command::ResolveClone(command) => command.run(format),
             Command::Hold(command) => return command.run(format),
             Command::Logs(command) => return command.run(format),
+            Command::History(command) => command.run(format),
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
             Command::Dashboard(station) => status::dashboard(&station.client()?, format),

@@ -73,6 +73,7 @@ mod shore_hears_only_a_gateway;
 mod shore_is_copied_or_moved;
 mod shore_keeps_spare_copies;
 mod shore_knows_its_own_disks;
+mod shore_knows_what_each_boat_ran;
 mod shore_says_why_a_boat_is_stuck;
 mod silence_is_no_all_clear;
 mod someone_is_woken;

@@ -52,6 +52,9 @@ pub struct Report {
     /// The boats that end without the newest live release, because no station that holds it can reach them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub out_of_reach: Vec<String>,
+    /// In `sim`: for each shore's data folder, and then its second place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub histories: Vec<Coverage>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rig: Option<RigFigures>,
 }
@@ -78,6 +81,16 @@ pub struct RollbackFigures {
     pub version: Version,
     pub last_heard_s: Option<f64>,
     pub slowest_revert_s: Option<f64>,
+}
+
+/// How much of the truth one copy of shore's history had at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// The loads that boats confirmed, and those of them that the history has.
+    pub loads: usize,
+    pub found: usize,
+    /// The widest range that it gives for the time of one.
+    pub vaguest_s: f64,
 }
 
 /// What a report needs that is not in the history.
@@ -113,6 +126,7 @@ impl Report {
             radios: if scenario.radios.is_empty() { Vec::new() } else { ending.radios.clone() },
             drowned: ending.drowned,
             out_of_reach: ending.out_of_reach,
+            histories: Vec::new(),
             rig: None,
         };
         scenario.tracks().for_each(|track| {

@@ -17,13 +17,14 @@ use super::{
     clones::Clones,
     disk::MemoryDisk,
     errands::Errand,
+    hindsight::Hindsight,
     notes::Note,
     packet::{Incoming, Outgoing, Packet},
     provision,
     world::World,
 };
 use crate::{
-    director::{Fleet, Given, Tamper},
+    director::{Fleet, Given, Outcome, Tamper},
     gnss::FIX_EVERY,
     history::{Answer, Happening, Life},
     misbehaviour::Misbehaviour,
@@ -142,6 +143,17 @@ impl SimFleet {
             .iter()
             .flat_map(|boat| &boat.errands.refusals)
             .map(|why| format!("a record was refused: {why}"))
+    }
+
+    /// Judges the history in each place of each shore.
+    pub fn check_histories(&self, scenario: &Scenario, Outcome { report, history }: &mut Outcome) {
+        let hindsight = Hindsight::new(scenario, &self.world, history);
+        for shelf in self.world.chart.shores().flat_map(|shore| &self.boats[shore].shelves.now) {
+            let (mut violations, coverage) = hindsight.check(shelf);
+            violations.retain(|it| !report.violations.contains(it));
+            report.violations.extend(violations);
+            report.histories.push(coverage);
+        }
     }
 
     /// What the boats have noted since the last call, in time order.

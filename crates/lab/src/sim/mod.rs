@@ -15,6 +15,7 @@ pub mod disk;
 mod errands;
 mod fleet;
 mod forecasts;
+mod hindsight;
 mod inspector;
 mod lanes;
 mod logs;
@@ -24,6 +25,7 @@ mod packet;
 mod processor;
 mod provision;
 mod shared_log;
+mod shelves;
 mod stand_in;
 mod suspicion;
 mod talk;
@@ -128,5 +130,6 @@ fn play(
     director.check_orders(fleet.now(), &mut fleet);
     let mut outcome = director.finish(fleet.now(), &mut fleet);
     outcome.report.unmet.extend(fleet.refusals());
+    fleet.check_histories(scenario, &mut outcome);
     Ok(outcome)
 }

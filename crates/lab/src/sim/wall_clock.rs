@@ -1,9 +1,9 @@
-//! A simulated station's wall clock. Only shore reads one.
+//! A simulated station's wall clock. Only shore goes by one, and a boat quotes its own in its journal.
 
 use crate::units::{Micros, SECOND, Shift};
 
 /// What a clock that keeps time reads when the run begins. This leaves room to set it back.
-const FIRST_READING_S: u64 = 20_000 * 86_400;
+pub(super) const FIRST_READING_S: u64 = 20_000 * 86_400;
 
 #[derive(Default)]
 pub(super) struct WallClock {

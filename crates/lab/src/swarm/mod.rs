@@ -56,6 +56,8 @@ pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const MIXED: u64 = 3_000_000_000;
 /// Each seed from this one on may also draw other traffic.
 pub const MIXED_IN_TRAFFIC: u64 = 5_000_000_000;
+/// These seeds mix as [`MIXED`] does, but shore's clock is always right, so that every time in its history can be checked.
+pub const DATED: Range<u64> = 300_000_000..400_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
 /// These seeds draw a `may_switch` command and waivers, and mix in all that those from [`MIXED`] do.
@@ -162,7 +164,7 @@ struct Draw {
 impl Draw {
     fn new(seed: u64) -> Self {
         let mut fleet = Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
-        let is_mixed = seed >= MIXED || MOMENTS.contains(&seed);
+        let is_mixed = seed >= MIXED || MOMENTS.contains(&seed) || DATED.contains(&seed);
         let mixes_in = |part, one_in| is_mixed && dice(seed, part, 1).random_ratio(1, one_in);
         let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
             shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
@@ -204,7 +206,9 @@ impl Draw {
         if mixes_in("swarm's holds", 2) {
             scenario = holds::add_holds(&scenario, dice(seed, "swarm's holds", 0));
         }
-        if mixes_in("swarm's clocks", 2) {
+        if DATED.contains(&seed) {
+            scenario = scenario.replace("[fleet]\n", "[fleet]\nshore_keeps_time = true\n");
+        } else if mixes_in("swarm's clocks", 2) {
             let names = positions.lines().filter_map(|row| row.split(',').next());
             let shores = Vec::from_iter(names.filter(|name| name.starts_with("shore")));
             scenario = holds::add_jumps(&scenario, &shores, dice(seed, "swarm's clocks", 0));

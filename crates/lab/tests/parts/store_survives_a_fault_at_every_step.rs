@@ -213,6 +213,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::ListVolumes
         | Job::ReadVolume(_)
         | Job::SaveSummary { .. }
+        | Job::SaveJournal(_)
         | Job::Scrub(_) => true,
     }
 }

@@ -4,6 +4,7 @@ mod backhaul;
 mod checkpoints;
 mod for_shore;
 mod handover;
+mod journal;
 mod leftovers;
 mod other_traffic;
 mod radios;
@@ -35,6 +36,7 @@ use crate::{
     chunks::{ChunkTable, EncodeCache, Stripes, Transfer, Vouching},
     context::{Context, Gain, Prover},
     instructions::{BoatsHold, LogSender},
+    journal::{Journal, Unopened},
     ledger::{Ledger, Ledgers},
     output::{Notice, Output, Outputs},
     retention::Retention,
@@ -96,6 +98,9 @@ pub struct Node {
     router: Router,
     checkpoints: checkpoints::Checkpoints,
     log_sender: LogSender,
+    /// Shore has neither of these, and a boat has one.
+    journal: Option<Journal>,
+    unopened_journal: Option<Unopened>,
     hold: BoatsHold,
     service: Option<ServiceKeeper>,
     /// A random number that tells this start from every other.
@@ -158,6 +163,9 @@ impl Node {
                 settings.seed,
             ),
             log_sender: LogSender::default(),
+            journal: None,
+            unopened_journal: (!at_shore)
+                .then(|| Unopened { saved: contents.journal.clone(), seed: settings.seed }),
             hold: BoatsHold::default(),
             service: ServiceKeeper::new(now, &contents),
             boot,
@@ -262,6 +270,7 @@ impl Node {
             Done::SaveServiceRecord(result) => {
                 return self.service.iter_mut().for_each(|keeper| keeper.handle_saved(now, result.is_ok()));
             }
+            Done::SaveJournal(_) => return self.handle_journal_saved(),
             Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
@@ -337,18 +346,25 @@ impl Node {
         self.cx.now = now;
         self.is_ending = true;
         self.tracks.iter_mut().for_each(|track| track.end(now));
+        self.journal.iter_mut().for_each(|journal| journal.save_soon(now));
         self.review();
     }
 
     /// Whether no forbidden model is left running and nothing is left to save, or the time for that is up.
     pub fn may_end(&self) -> bool {
-        self.tracks.iter().all(|track| track.may_end(self.cx.now, self.saves.has_first_saves()))
+        let is_saving = self.saves.has_first_saves() || self.journal.as_ref().is_some_and(Journal::is_saving);
+        self.tracks.iter().all(|track| track.may_end(self.cx.now, is_saving))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
         let frame = self.pop_frame();
         // A save comes last, so that it takes all that there is, and shore has added its notes.
-        frame.or_else(|| self.out.pop()).or_else(|| self.saves.next_job(self.cx.now).map(Output::Job))
+        let output =
+            frame.or_else(|| self.out.pop()).or_else(|| self.saves.next_job(self.cx.now).map(Output::Job));
+        if let Some(Output::Detector(call)) = &output {
+            self.note_command(call);
+        }
+        output
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -408,6 +424,7 @@ impl Node {
         self.review_service();
         self.poll_strategies();
         self.review_health();
+        self.review_journal();
     }
 
     fn is_publishing(&self) -> bool {

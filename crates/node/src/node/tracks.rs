@@ -28,6 +28,7 @@ impl Node {
     pub fn handle_detector(&mut self, now: Time, track: TrackName, hook: Hook, answer: Answer) {
         self.cx.now = now;
         self.with_track(track, |track, shared| track.handle_detector(shared, hook, answer));
+        self.note_answer(track, hook, answer);
         self.review();
     }
 

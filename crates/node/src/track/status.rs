@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::Time;
-use driftnet_release::{MaySwitch, Version};
+use driftnet_release::{MaySwitch, Version, journal::Deed};
 
 use super::Track;
 use crate::{install::Stop, ledger::Ledger};
@@ -34,6 +34,17 @@ impl Track {
     /// What the detector has confirmed, unless it has stopped giving scores.
     pub fn running(&self, now: Time) -> Option<Version> {
         self.activator.running().filter(|_| !self.activator.is_silent(now)).map(|release| release.version)
+    }
+
+    /// The same for the journal, which does not wait for the end of the change.
+    pub fn confirmed(&self, now: Time) -> Option<Deed> {
+        let release = self.activator.confirmed().filter(|_| !self.activator.is_silent(now))?;
+        let (version, digest) = (release.version, release.model.index);
+        Some(if self.lacks_activate() {
+            Deed::Linked { version, digest }
+        } else {
+            Deed::Loaded { version, digest }
+        })
     }
 
     /// What the `current` link leads to, once that is verified.

@@ -282,6 +282,38 @@ fn a_piece_of_a_log() {
 }
 
 #[test]
+fn a_piece_of_a_journal() {
+    use driftnet_release::journal::{BootId, Deed, Entry, LastList, Page, Piece, Receipt, RunId, Tag};
+    let (trust, version, digest) = (delta::fleet().trust, Version(2), Hash([9; 32]));
+    let deeds = [
+        Deed::Loading { version, is_revert: true },
+        Deed::Loaded { version, digest },
+        Deed::Linked { version, digest },
+        Deed::Stopping,
+        Deed::Stopped,
+        Deed::Doubted,
+    ];
+    let entries =
+        deeds.map(|deed| Entry { uptime_ms: 300, unix_s: 400, track: TrackName::DEFAULT, deed }).into();
+    let page =
+        Page { run: RunId(5), follows: Some(RunId(4)), boot: BootId(6), first: 7, entries, until_ms: 500 };
+    let piece = Piece {
+        boat: BoatId(1),
+        is_oldest: false,
+        wants_receipt: true,
+        boot: BootId(8),
+        uptime_ms: 600,
+        last_list: Some(LastList { shore_boot: 10, clock: 700, ago_ms: 800 }),
+        pages: vec![page],
+    };
+    let signed = piece.sign(&Secret::from_seed([11; 32]), &trust);
+    assert_eq!(*Piece::verify(&signed, &roster(), &trust).unwrap(), piece);
+    let [kept, lacking] =
+        [Receipt::Kept, Receipt::Lacking].map(|it| Tag::of(&signed).answer(it).to_le_bytes());
+    expect_vectors("journal.txt", [("piece", &signed[..]), ("kept", &kept), ("lacking", &lacking)]);
+}
+
+#[test]
 fn a_summary_of_rollbacks() {
     let fleet = delta::fleet();
     let sign = |track: &'static str| {

@@ -3,8 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use driftnet_history::Run;
 use driftnet_node::wire::{Digest, RecordTag, RollCall, RouteAdvert};
-use driftnet_release::{BitSet, Part, ReleaseId};
+use driftnet_release::{
+    BitSet, BoatId, Part, ReleaseId,
+    journal::{Receipt, Tag},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{countdowns::Counts, findings::Trouble};
@@ -77,6 +81,7 @@ pub(crate) enum Body {
     Countdowns(Counts),
     /// Follows a shore's hello to another shore, with the part of its standing that the hello has no room for.
     LacksMajority(bool),
+    History(HistoryMessage),
 }
 
 impl Body {
@@ -106,6 +111,16 @@ pub(crate) enum ArchiveMessage {
     End(String),
 }
 
+/// What shores tell each other of a boat's history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum HistoryMessage {
+    /// What the sender's data folder has made of a piece of the boat's journal.
+    Filed(BoatId, Tag, Receipt),
+    /// The fingerprint of the sender's chronicle. A shore whose own differs answers with `Runs`.
+    Holds(BoatId, u64),
+    Runs(BoatId, Vec<Run>),
+}
+
 /// A driver sends the messages of one priority in order, and only while none of an earlier priority is waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -123,6 +138,7 @@ impl Message {
             }
             Body::Piece { .. }
             | Body::ModelPiece { .. }
+            | Body::History(HistoryMessage::Runs(..))
             | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_)) => Priority::Bulk,
             _ => Priority::Routine,
         }

@@ -23,7 +23,7 @@ use driftnet_release::{BoatId, Part};
 pub use self::message::{Message, Priority};
 use self::{chunks::Exchange, proof::Proof, records::Records, summaries::Summaries};
 pub(crate) use self::{
-    message::{ArchiveMessage, Body, PIECE, Standing},
+    message::{ArchiveMessage, Body, HistoryMessage, PIECE, Standing},
     records::{fingerprint, in_verifiable_order},
 };
 use crate::timers::{ADVERT_INTERVAL, HELLO_INTERVAL};
@@ -99,6 +99,10 @@ impl Backhaul {
 
     pub fn send(&mut self, to: BoatId, message: ArchiveMessage) {
         self.out.send(to, Body::Archive(message));
+    }
+
+    pub fn tell(&mut self, to: BoatId, body: Body) {
+        self.out.send(to, body);
     }
 
     pub fn tell_shores(&mut self, body: &Body) {
@@ -194,7 +198,7 @@ impl Backhaul {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
             // Only one of several shores has a use for these, and takes them before they get here.
-            Body::Archive(_) | Body::Revoked(_) | Body::Countdowns(_) => {}
+            Body::Archive(_) | Body::Revoked(_) | Body::Countdowns(_) | Body::History(_) => {}
             Body::Clock => {}
         }
         needs_review

@@ -11,9 +11,13 @@ use driftnet_release::{BoatId, ListKey, MissingList, Page, Public, Report, Roste
 use self::questions::Questions;
 use crate::{
     context::{Context, TrackFacts},
+    history::Receipts,
     instructions::{self, BoatLogs, Holds},
     reports::{Answers, Heard, LEADER, ReportTable, room_in},
-    timers::{LIST_REPEAT_INTERVAL, MIN_LIST_INTERVAL, STANDBY_LIST_INTERVAL, VERDICT_LIST_INTERVAL},
+    timers::{
+        LIST_REPEAT_INTERVAL, MIN_LIST_INTERVAL, RECEIPT_LIST_INTERVAL, STANDBY_LIST_INTERVAL,
+        VERDICT_LIST_INTERVAL,
+    },
     tracks::Tracks,
 };
 
@@ -124,8 +128,8 @@ impl MissingLists {
         tracks: &mut Tracks,
         key: Option<ListKey>,
         shores: usize,
-        holds: &Holds,
-        logs: &mut BoatLogs,
+        (holds, logs): (&Holds, &mut BoatLogs),
+        receipts: &mut Receipts,
     ) {
         let (ledger, (_, at_sea)) = (cx.node.ledger(), cx.node.latest_list());
         let Some(key) = key else { return self.questions.ask_if_due(cx, tracks) };
@@ -164,7 +168,10 @@ impl MissingLists {
             || self.answers.are_owed()
             || tracks[TrackName::DEFAULT].reports.suspects_a_clone()
             || is_wanted && waited >= VERDICT_LIST_INTERVAL;
+        let has_air_to_spare = !cx.node.hears_a_transfer();
+        let owes_receipts = has_air_to_spare && receipts.are_owed() && waited >= RECEIPT_LIST_INTERVAL;
         self.repeat = match standing.as_ref().filter(|_| !is_urgent) {
+            Some(last) if is_repeat(last) && waited < repeat && owes_receipts => repeat,
             Some(last) if is_repeat(last) && waited < repeat => return,
             Some(last) if is_repeat(last) => backoff(repeat, 1, HEARTBEAT),
             _ => LIST_REPEAT_INTERVAL,
@@ -179,6 +186,9 @@ impl MissingLists {
         }
         list.stamp = Stamp { number, shore_boot: tracks.boot() };
         self.answers.add_to(&mut list);
+        if has_air_to_spare {
+            receipts.add_to(&mut list);
+        }
         cx.node.flood_list(&list.sign(key, cx.trust()));
         tracks.note_stamp(cx.now, list.stamp);
         (self.last, self.called_at) = (Some(list.after(self.last.as_ref())), cx.now);

@@ -16,7 +16,7 @@ use driftnet_release::{
 use super::boots::{Boots, Span};
 use crate::{
     log::Clones,
-    timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY, SERIAL_LEAD},
+    timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, READING_DELAY, REPORT_EXPIRY, SERIAL_LEAD},
 };
 
 /// How many lists shore remembers the time of, which covers at least ten minutes.
@@ -287,6 +287,14 @@ impl ReportTable {
     /// The boat's report, if that was written since shore started.
     pub fn current(&self, boat: BoatId) -> Option<&Report> {
         self.rows.get(&boat).filter(|row| row.is_current).map(|row| &*row.report)
+    }
+
+    /// The boat's report and when it was written, if it has just come and that time is sure to within minutes.
+    pub(crate) fn just_dated(&self, boat: BoatId, now: Time) -> Option<(&Report, Time)> {
+        let row = self.rows.get(&boat).filter(|row| row.is_current && row.heard_at == now)?;
+        let place = self.signed.iter().position(|(stamp, _)| *stamp == row.report.stamp)?;
+        let replaced_at = place.checked_sub(1).map_or(now, |next| self.signed[next].1);
+        (row.written_at - replaced_at < READING_DELAY).then_some((&*row.report, row.written_at))
     }
 
     /// The boat's report, if that is current or comes from a boot that has answered a question.

@@ -20,15 +20,17 @@ mod writing;
 use std::collections::BTreeSet;
 
 use driftnet_base::Time;
+use driftnet_history::{Filed, Filing};
 use driftnet_node::{Node, Notice, Output, Settings};
 use driftnet_release::{BoatId, Report, Signature, Stage, TrackName};
-use driftnet_store::Contents;
+use driftnet_store::{Contents, Place};
 
 use crate::{
     alerts::FleetTroubles,
     cluster::Cluster,
     context::{Context, TrackFacts},
     desk::Desk,
+    history::Historian,
     instructions::{BoatLogs, Holds},
     keys::{Credentials, SigningRequest},
     lists::MissingLists,
@@ -55,6 +57,7 @@ pub struct Shore {
     lists: MissingLists,
     holds: Holds,
     boat_logs: BoatLogs,
+    historian: Historian,
     fleet_troubles: FleetTroubles,
     /// When shore next judges the fleet.
     look_at: Time,
@@ -84,6 +87,7 @@ impl Shore {
             lists: MissingLists::new(now, cx.node.boot()),
             holds: Holds::default(),
             boat_logs: BoatLogs::default(),
+            historian: Historian::default(),
             fleet_troubles: FleetTroubles::default(),
             look_at: now,
             cx,
@@ -157,6 +161,14 @@ impl Shore {
         self.boat_logs.handle_saved(boat, is_saved);
     }
 
+    pub(crate) fn poll_filing(&mut self) -> Option<Filing> {
+        self.historian.poll()
+    }
+
+    pub(crate) fn handle_filed(&mut self, place: Place, filed: Filed) {
+        self.historian.handle_filed(&mut self.cx, place, filed);
+    }
+
     pub(crate) fn merge_file_list(&mut self, track: TrackName, lines: BTreeSet<String>) -> BTreeSet<String> {
         self.desk.merge_file_list(&self.cx, track, lines)
     }
@@ -218,22 +230,27 @@ impl Shore {
                 self.signing.review(&self.cx);
                 self.signing.review_summaries(&mut self.cx);
                 self.review_peers();
+                self.historian.review(&self.cx);
                 self.review();
             }
         }
     }
 
-    /// Word of a split, and the pieces of a boat's log, travel as reports too.
+    /// Word of a split, and the pieces of a boat's log and of its journal, travel as reports too.
     fn handle_report(&mut self, bytes: &[u8]) {
         let cx = &self.cx;
         let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
             self.fleet_troubles.note_stranger(cx, bytes);
             self.fleet_troubles.note_split(cx, bytes);
+            self.historian.handle_piece(cx, self.tracks.boot(), bytes);
             return self.boat_logs.handle_piece(cx, bytes);
         };
         self.lists.note_report(&report);
         let (track, boat) = (&mut self.tracks[report.track], report.boat);
         track.reports.enter(cx.now, report);
+        if let Some((report, written_at)) = track.reports.just_dated(boat, cx.now) {
+            self.historian.handle_report(cx, report, written_at);
+        }
         self.holds.note_first_word(track.facts(cx), boat);
     }
 

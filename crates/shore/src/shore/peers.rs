@@ -81,6 +81,9 @@ impl Shore {
             (Input::Message(from, Message(Body::Countdowns(counts))), Some(_)) if from.is_shore() => {
                 return self.cx.counting.merge(now, counts);
             }
+            (Input::Message(from, Message(Body::History(message))), Some(_)) if from.is_shore() => {
+                return self.historian.handle_message(&self.cx, from, message);
+            }
             (input, cluster) => {
                 cluster.iter_mut().for_each(|cluster| cluster.follow_links(now, &input));
                 if matches!(input, Input::Message(from, Message(Body::InStep)) if !from.is_shore()) {

@@ -90,8 +90,8 @@ impl Shore {
                 &mut self.tracks,
                 key,
                 shores,
-                &self.holds,
-                &mut self.boat_logs,
+                (&self.holds, &mut self.boat_logs),
+                &mut self.historian.receipts,
             );
         }
         true

@@ -8,9 +8,10 @@ use std::{
 };
 
 use driftnet_base::Time;
+use driftnet_history::{Filed, Filing};
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket};
 use driftnet_release::{BoatId, ReleaseId, Signature, TrackName};
-use driftnet_store::Contents;
+use driftnet_store::{Contents, Place};
 
 use self::boat::Boat;
 use crate::{
@@ -179,6 +180,18 @@ impl Station {
     pub fn handle_boat_log_saved(&mut self, boat: BoatId, is_saved: bool) {
         if let Self::Shore(shore) = self {
             shore.handle_boat_log_saved(boat, is_saved);
+        }
+    }
+
+    /// The next thing to file in the history. Shore's driver empties this with the other outputs, and gives each to both places.
+    pub fn poll_filing(&mut self) -> Option<Filing> {
+        if let Self::Shore(shore) = self { shore.poll_filing() } else { None }
+    }
+
+    /// Poll the backhaul afterwards.
+    pub fn handle_filed(&mut self, place: Place, filed: Filed) {
+        if let Self::Shore(shore) = self {
+            shore.handle_filed(place, filed);
         }
     }
 

@@ -103,6 +103,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::SpareAudit(result)
         | Done::KeepParity(_, result)
         | Done::SaveServiceRecord(result)
+        | Done::SaveJournal(result)
         | Done::RemoveDelta(_, result) => result,
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: no link in a copy leads out of it, and nothing is read through a link but what proves to be a key.
 
 use std::{
+    ffi::OsString,
     fs::{self, File, OpenOptions, Permissions},
     io::{self, ErrorKind, Read},
     os::{
@@ -13,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_host::{config, files, identity};
+use driftnet_host::{config, files, history, identity};
 use driftnet_store::{AUDIT, CHUNKS, RECORDS, VERSIONS, current_link};
 
 /// The limit on a file that is read through a link, which is above the roster of the largest fleet.
@@ -21,11 +22,11 @@ const LARGEST_LINKED: u64 = 16 << 20;
 
 /// A key may be a link, as to a volume of secrets. The copy has the key itself.
 pub fn identity(from: &Path, to: &Path) -> Result<()> {
-    Walk { from, to, holds_keys: true }.run()
+    Walk { from, to, holds_keys: true, takes_history: true }.run()
 }
 
-pub fn data(from: &Path, to: &Path) -> Result<()> {
-    Walk { from, to, holds_keys: false }.run()
+pub fn data(from: &Path, to: &Path, takes_history: bool) -> Result<()> {
+    Walk { from, to, holds_keys: false, takes_history }.run()
 }
 
 /// Copies a file that the config names, if it lies in the config's folder itself or below it, behind no link.
@@ -46,6 +47,7 @@ struct Walk<'a> {
     from: &'a Path,
     to: &'a Path,
     holds_keys: bool,
+    takes_history: bool,
 }
 
 impl Walk<'_> {
@@ -60,6 +62,8 @@ impl Walk<'_> {
         let opened = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
         let names = fs::read_dir(&opened)?.map(|entry| Ok(entry?.file_name()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        let is_history = |name: &OsString| place.join(name).to_string_lossy().starts_with(history::FILE);
+        names.retain(|name| self.takes_history || !is_history(name));
         names.sort_by_key(|name| !RECORDS.iter().any(|log| name == log));
         let to = self.to.join(place);
         fs::create_dir(&to)?;

@@ -23,11 +23,13 @@ use driftnet_host::{
     anchor, backhaul,
     config::{self, Config},
     data::{self, Data},
-    files, identity,
+    files,
+    history::Database,
+    identity,
 };
 use driftnet_node::Ledger;
 use driftnet_release::{Part, role};
-use driftnet_store::{Contents, Done, Job, Kept, RECORDS, RealDisk, Remembered, Scrub};
+use driftnet_store::{Contents, Done, Job, Kept, RECORDS, RealDisk, Remembered, Scrub, Store};
 
 use super::timers;
 use crate::status::words;
@@ -45,7 +47,8 @@ pub fn make<T>(
     let later_orders = gaps::later_orders(config);
     let remembered = data::read_second(&config.second, timers::BACKUP_SECOND_PLACE_TIMEOUT);
     let copying = show("Copying");
-    copy_station(&config.file, &config.identity, &config.data, folder)?;
+    copy_station(&config.file, &config.identity, &config.data, folder, Source::Shore)?;
+    let history = copy_history(config, &remembered, &folder.join(config::DATA));
     drop(copying);
     let check = || {
         let _verifying = show("Verifying");
@@ -67,11 +70,41 @@ pub fn make<T>(
     });
     let volumes =
         gaps::mend_audit_files(&folder.join(config::DATA), warning.is_none().then_some(&config.second))?;
-    let warnings = [later_orders, warning, volumes, gaps::models(&data.contents)];
+    let warnings = [later_orders, warning, history, volumes, gaps::models(&data.contents)];
     Ok((data, warnings.into_iter().flatten().collect()))
 }
 
-pub fn copy_station(config_file: &Path, identity: &Path, data: &Path, to: &Path) -> Result<()> {
+/// Takes the history from the data folder, or else from the second place. Returns a warning if neither can be read, since
+/// the rest of a backup matters more.
+fn copy_history(config: &Config, second: &Result<Remembered>, to: &Path) -> Option<String> {
+    let copy = |place: &Path| Database::open_to_read(place)?.map(|it| it.copy_to(to)).transpose();
+    let from_data = copy(&config.data);
+    let is_ours =
+        |it: &Remembered| Store::charter(&RealDisk::only_to_read(to)).is_ok_and(|own| !it.is_foreign(&own));
+    if !matches!(from_data, Ok(Some(())))
+        && second.as_ref().is_ok_and(is_ours)
+        && matches!(copy(&config.second), Ok(Some(())))
+    {
+        return None;
+    }
+    from_data.err().map(|error| format!("Warning: the backup lacks the boats' history: {error:#}."))
+}
+
+/// What a station is copied from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    /// Its history may be in the middle of a write, so that is left out.
+    Shore,
+    Backup,
+}
+
+pub fn copy_station(
+    config_file: &Path,
+    identity: &Path,
+    data: &Path,
+    to: &Path,
+    source: Source,
+) -> Result<()> {
     let real = fs::canonicalize(to)?;
     for folder in [data, identity] {
         let original =
@@ -85,7 +118,7 @@ pub fn copy_station(config_file: &Path, identity: &Path, data: &Path, to: &Path)
     // The webhook's address is often a secret.
     files::create(&to.join(config::FILE_NAME), settings.to_string().as_bytes(), files::SECRET)?;
     copy::identity(identity, &to.join(config::IDENTITY))?;
-    copy::data(data, &to.join(config::DATA))?;
+    copy::data(data, &to.join(config::DATA), source == Source::Backup)?;
     let config = Config::load(config_file)?;
     for file in config.api.iter().flat_map(|api| api.files()) {
         copy::beside_config(&config.folder, file, to)?;

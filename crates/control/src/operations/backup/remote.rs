@@ -89,5 +89,6 @@ fn is_shores_own(name: &str) -> bool {
             | ("factory", "index" | "parity")
             | ("notify-command" | "notify-webhook", "json")
             | ("api-ca", "pem")
+            | ("history", "db")
     )
 }

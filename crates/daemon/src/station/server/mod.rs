@@ -18,7 +18,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use driftnet_control::{About, Reply, Request, Unanswered, Who, api::Access, operations::backup, wire};
+use driftnet_control::{
+    About, Reply, Request, Unanswered, Who,
+    api::Access,
+    history,
+    operations::{NOT_SHORE, backup},
+    wire,
+};
 use driftnet_host::{
     config::Config,
     file_list,
@@ -185,6 +191,16 @@ impl Server {
             Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
             Request::Tokens => self.access.tokens().map(Reply::Tokens).context(NO_TOKENS),
             Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
+            Request::History(question) => {
+                let Reply::Status { fleet: Some(fleet), .. } = ask(VerifiedRequest::Status(Patience::None))?
+                else {
+                    bail!(NOT_SHORE)
+                };
+                match history::search(&self.config.data, fleet.into(), &question) {
+                    Ok(found) => Ok(Reply::History(Ok(found))),
+                    Err(error) => Ok(Reply::History(Err(error.downcast()?))),
+                }
+            }
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),

@@ -1,6 +1,7 @@
 // The table of boats. Only the rows in view exist, so a thousand cost no more than twenty.
 
 import { $, bar, button, count, dot, el, fill, prose, score, sentence, span } from "./common.js";
+import { showHistoryOf } from "./history.js";
 
 /** As in style.css. */
 const ROW_PX = 28;
@@ -70,7 +71,11 @@ function showRows() {
     return row;
   };
   const titled = (cell) => Object.assign(cell, { title: cell.textContent });
-  const row = (boat) => el("tr", COLUMNS.map(({ cell }) => titled(el("td", cell(boat)))));
+  const row = (boat) => {
+    const node = el("tr", COLUMNS.map(({ cell }) => titled(el("td", cell(boat)))));
+    node.dataset.boat = boat.name;
+    return node;
+  };
   fill($("tbody"), gap(first), shown.map(row), gap(rows.length - first - shown.length));
 }
 
@@ -82,6 +87,10 @@ export function showBoats(latest) {
 
 search.addEventListener("input", arrange);
 scroller.onscroll = showRows;
+$("tbody").onclick = ({ target }) => {
+  const boat = target.closest("tr")?.dataset.boat;
+  if (boat) showHistoryOf(boat);
+};
 $("thead").onclick = ({ target }) => {
   const column = COLUMNS[target.closest("th").cellIndex];
   order = { column, direction: column === order.column ? -order.direction : 1 };

@@ -18,7 +18,7 @@ use crate::web::{
 const JSON: &str = "application/json";
 const SCRIPT: &str = "text/javascript";
 /// The path, type and text of each file. None says anything about the fleet.
-pub const PAGE: [(&str, &str, &str); 16] = [
+pub const PAGE: [(&str, &str, &str); 17] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/style.css", "text/css", include_str!("../page/style.css")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
@@ -35,6 +35,7 @@ pub const PAGE: [(&str, &str, &str); 16] = [
     ("/layout.js", SCRIPT, include_str!("../page/layout.js")),
     ("/delivery.js", SCRIPT, include_str!("../page/delivery.js")),
     ("/boats.js", SCRIPT, include_str!("../page/boats.js")),
+    ("/history.js", SCRIPT, include_str!("../page/history.js")),
 ];
 
 /// The dashboard's three routes also answer without `/v1`, which is where scripts have always found them.

@@ -6,6 +6,7 @@
 mod boats;
 mod control;
 mod dashboard;
+mod history;
 mod orders;
 mod status;
 mod tokens;
@@ -74,6 +75,7 @@ pub fn all() -> Router<Site> {
         .routes(routes!(boats::hold))
         .routes(routes!(boats::ask_for_logs))
         .routes(routes!(boats::log))
+        .routes(routes!(history::history))
         .routes(routes!(orders::test_notify))
         .routes(routes!(transfers::export))
         .routes(routes!(transfers::records))

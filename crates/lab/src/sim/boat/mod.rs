@@ -14,12 +14,12 @@ use std::{
 };
 
 use driftnet_node::{
-    Frame, Ledgers, OtherTraffic, Output, RadioNumber, Rests, Retention, Settings, Time,
+    Frame, HostClocks, Ledgers, OtherTraffic, Output, RadioNumber, Rests, Retention, Settings, Time,
     wire::{Body, Unsealed},
 };
-use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
+use driftnet_release::{BoatId, TrackName, Version, journal::BootId, verdict::Metric};
 use driftnet_shore::{Event, backhaul};
-use driftnet_store::{Done, Store};
+use driftnet_store::{Done, Place, Store};
 use rand::RngExt;
 
 use super::{
@@ -31,6 +31,7 @@ use super::{
     inspector::{Corrupted, Inspector},
     notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
+    shelves::Shelves,
     stand_in::StandIn,
     suspicion::Suspicion,
     wall_clock::WallClock,
@@ -72,6 +73,9 @@ pub(super) struct Boat {
     frames_sent: u64,
     clock: Clock,
     wall_clock: WallClock,
+    /// How often the computer has started, and what `clock` read when it last did.
+    booted: (u32, Time),
+    pub shelves: Shelves,
     gnss: Option<Gnss>,
     /// The [`World::placed_at`] of the boat's last fix.
     fixed_at: Option<Micros>,
@@ -121,6 +125,8 @@ impl Boat {
             frames_sent: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             wall_clock: WallClock::default(),
+            booted: (0, Time(0)),
+            shelves: Shelves::default(),
             gnss: Gnss::new(scenario, station),
             fixed_at: None,
             inspector: Inspector::new(disk.clone()),
@@ -167,6 +173,14 @@ impl Boat {
         self.wall_clock.jump(by);
         let (time, unix_s) = (self.time(), self.wall_clock.unix_s(now.max(self.now), world.shore_keeps_time));
         self.daemon.iter_mut().for_each(|daemon| daemon.node.set_wall_clock(time, unix_s));
+        self.read_clocks(world);
+    }
+
+    fn read_clocks(&mut self, world: &World) {
+        let (time, unix_s) = (self.time(), self.wall_clock.unix_s(self.now, world.shore_keeps_time));
+        let boot = BootId((self.station as u32) << 16 | self.booted.0);
+        let clocks = HostClocks { boot, uptime: time - self.booted.1, unix_s };
+        self.daemon.iter_mut().for_each(|daemon| daemon.node.handle_host_clocks(time, clocks));
     }
 
     pub fn ledgers(&self) -> Option<&Ledgers> {
@@ -320,6 +334,7 @@ impl Boat {
                     daemon.node.state_other_traffic(RadioNumber::FIRST, OtherTraffic::Absent);
                 }
                 self.daemon = Some(Box::new(daemon));
+                self.read_clocks(world);
             }
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
         }
@@ -402,6 +417,8 @@ impl Boat {
         self.errands.submit(self.time(), &mut daemon.node);
         self.suspicions.iter_mut().for_each(|it| it.follow(self.now, &mut daemon.node));
         self.take_outputs(daemon, world);
+        let can_write = |place| if place == Place::Data { &self.disk } else { &self.second }.takes_writes();
+        self.shelves.serve(&mut daemon.node, can_write);
         while let Some(output) = daemon.node.poll_backhaul() {
             self.to_backhaul.push((self.now, output));
         }

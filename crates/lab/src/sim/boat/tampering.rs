@@ -28,10 +28,12 @@ impl Boat {
         let disks = [&self.disk, &self.second];
         match tamper {
             Tamper::CutPower => {
+                self.booted = (self.booted.0 + 1, self.time());
                 let seed = self.seeds.random();
                 disks.iter().for_each(|disk| disk.power_cut(now, seed));
             }
             Tamper::Snapshot => {
+                self.shelves.take_snapshot();
                 self.snapshot = Some((disks.map(|disk| disk.snapshot(now)), self.inspector.corrupted.clone()))
             }
             Tamper::Strike(mishap, only) => [Site::Data, Site::Second]
@@ -57,6 +59,7 @@ impl Boat {
     }
 
     fn strike(&mut self, mishap: Mishap, place: Site, provisioned: &MemoryDisk) {
+        self.shelves.strike(mishap, place);
         let (disk, blank) = match place {
             Site::Data => (&self.disk, provisioned),
             Site::Second => (&self.second, &provisioned.blank()),

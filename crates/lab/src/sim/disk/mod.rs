@@ -189,6 +189,12 @@ impl MemoryDisk {
         *state = state.becomes(other.state().clone());
     }
 
+    /// Whether the disk is neither full nor read-only.
+    pub fn takes_writes(&self) -> bool {
+        let state = self.state();
+        !state.full && !state.read_only
+    }
+
     /// While the disk is full, whatever needs an inode or makes a file longer fails.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;

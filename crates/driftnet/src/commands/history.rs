@@ -1,0 +1,27 @@
+//! Asking shore which model each boat ran when.
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use driftnet_control::history::{HistoryArgs, to_csv};
+
+use super::{ClientArgs, Format, say};
+
+#[derive(Args)]
+pub struct History {
+    #[command(flatten)]
+    question: HistoryArgs,
+    /// Print a table for a spreadsheet
+    #[arg(long)]
+    csv: bool,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+impl History {
+    pub fn run(self, format: Format) -> Result<()> {
+        ensure!(!(self.csv && format.json), "choose one of --csv and --json");
+        let (of_health, question) = (self.question.health, self.question.parse()?);
+        let history = self.station.client()?.history(question)?;
+        if self.csv { say(to_csv(&history, of_health)?.trim_end()) } else { format.print(&history) }
+    }
+}

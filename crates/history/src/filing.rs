@@ -1,0 +1,77 @@
+//! What shore asks of each place that keeps the history, and the answers.
+
+use driftnet_release::{
+    BoatId, Score, TrackName, Version,
+    journal::{Piece, Receipt, RunId, Tag},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Chronicle, Run, When};
+
+#[derive(Clone, Debug)]
+pub enum Filing {
+    /// [File](DatedPiece::file) it. Once that is synced, answer with [`Filed::Piece`].
+    Piece(DatedPiece),
+    /// The boat's name comes before all else of it, and is kept even once the boat has been revoked.
+    Name(BoatId, String),
+    Reading(BoatId, TrackName, Reading),
+    /// [Add](Chronicle::add) these runs from another shore.
+    Runs(BoatId, Vec<Run>),
+    /// Only for the data folder, which answers with [`Filed::Chronicle`].
+    Read(BoatId),
+}
+
+/// A place that fails gives no answer.
+#[derive(Clone, Debug)]
+pub enum Filed {
+    Piece(BoatId, Tag, Receipt),
+    Chronicle(BoatId, Chronicle),
+}
+
+/// What one of a boat's reports said.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub unix_s: u64,
+    pub running: Option<Version>,
+    pub score: Option<Score>,
+    pub is_unhealthy: bool,
+}
+
+/// A verified piece of a journal, with what shore can tell of its times.
+#[derive(Clone, Debug)]
+pub struct DatedPiece {
+    pub boat: BoatId,
+    pub tag: Tag,
+    /// The entry just before the piece, unless the boat no longer has that.
+    after: Option<(RunId, u32)>,
+    runs: Vec<Run>,
+}
+
+impl DatedPiece {
+    pub fn new(piece: &Piece, tag: Tag, written: When) -> Self {
+        let dated = piece.pages.iter().map(|page| {
+            Run::of(page, |uptime_ms| match page.boot == piece.boot {
+                true => written.moved(piece.uptime_ms, uptime_ms),
+                false => When::by(written.latest),
+            })
+        });
+        let first = piece.pages.first().filter(|_| !piece.is_oldest);
+        let after = first.and_then(|page| Some((page.run, page.first.checked_sub(1)?)));
+        Self { boat: piece.boat, tag, after, runs: dated.collect() }
+    }
+
+    /// The only runs that [`file`](Self::file) reads or changes.
+    pub fn run_ids(&self) -> impl Iterator<Item = RunId> {
+        self.runs.iter().map(|run| run.id)
+    }
+
+    /// Keeps the piece only if the chronicle has the entry before it, so that a receipt also covers all that came earlier.
+    pub fn file(&self, chronicle: &mut Chronicle) -> Filed {
+        let has = |(run, number)| chronicle.0.get(&run).is_some_and(|run: &Run| run.has(number));
+        let receipt = if self.after.is_none_or(has) { Receipt::Kept } else { Receipt::Lacking };
+        if receipt == Receipt::Kept {
+            self.runs.iter().for_each(|run| chronicle.add(run));
+        }
+        Filed::Piece(self.boat, self.tag, receipt)
+    }
+}
