@@ -5,6 +5,7 @@
 //! | `when` | A time that is known only to lie in a range. |
 //! | `chronicle` | All that shore has of one boat's journal. |
 //! | `filing` | What shore asks of the places that keep chronicles. |
+//! | `outline` | Picks the runs that bear on a question. |
 //! | `dating` | Narrows each entry's range by those of the others. |
 //! | `timeline` | Turns a chronicle into spans, with every gap among them. |
 //!
@@ -13,6 +14,7 @@
 mod chronicle;
 mod dating;
 mod filing;
+mod outline;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -21,6 +23,7 @@ mod when;
 pub use self::{
     chronicle::{Chronicle, Run},
     filing::{DatedPiece, Filed, Filing, Reading},
+    outline::Outline,
     timeline::{Cause, Gap, Span, State, Timeline},
     when::When,
 };

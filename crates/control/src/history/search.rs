@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use anyhow::{Context, Result, ensure};
-use driftnet_history::{Gap, Reading, Span, State, Timeline, When};
+use anyhow::{Result, ensure};
+use driftnet_history::{Gap, Outline, Reading, Span, State, Timeline, When};
 use driftnet_host::history::{Database, FILE};
 use driftnet_release::{BoatId, TrackName, Version};
 use driftnet_shore::FleetView;
@@ -18,6 +18,8 @@ use super::{
 const MOST_ROWS: usize = 200_000;
 /// Where the journal leaves a time open, the answer quotes a report from this near. Shore keeps one about every hour.
 const NEARBY_S: u64 = 2 * 3600;
+/// A boat may have had a version this long before any boat is known to have.
+const VERSION_MARGIN_MS: u64 = 30 * 86_400_000;
 
 /// What a search needs to know of the present.
 pub struct Fleet {
@@ -50,47 +52,30 @@ pub enum Unanswerable {
 struct Search<'a> {
     question: &'a Question,
     track: TrackName,
-    /// `None` until the first boat has sent something.
-    database: Option<Database>,
-    /// The first and the last second that the question is about.
-    period: (u64, u64),
+    database: Database,
+    period: When,
 }
 
 /// `data` is shore's data folder.
-pub fn search(data: &Path, mut fleet: Fleet, question: &Question) -> Result<History> {
+pub fn search(data: &Path, fleet: Fleet, question: &Question) -> Result<History> {
     let [at, since, until] =
         [question.at, question.since, question.until].map(|it| Some(it?.unix_s(fleet.now_s)));
-    let (now, period) = (
-        date(fleet.now_s).unwrap_or_default(),
-        (at.or(since).unwrap_or(0), at.or(until).unwrap_or(u64::MAX)),
-    );
-    ensure!(period.0 <= fleet.now_s, Unanswerable::InTheFuture(now));
-    ensure!(period.0 <= period.1, Unanswerable::Backwards);
-    let unreadable = || format!("cannot read {}", data.join(FILE).display());
-    let database = Database::open_to_read(data).with_context(unreadable)?;
-    // A boat that has been revoked still has its past.
-    for (boat, name) in
-        database.as_ref().map(Database::boats).transpose().with_context(unreadable)?.into_iter().flatten()
-    {
-        fleet.boats.entry(boat).or_insert((name, false));
-    }
-    if let Some(name) = question.boats.iter().find(|&name| fleet.boats.values().all(|it| it.0 != *name)) {
-        return Err(Unanswerable::NoSuchBoat(name.clone()).into());
-    }
-    let (search, mut boats, mut rows) =
-        (Search { question, track: fleet.track, database, period }, Vec::new(), 0);
-    for (boat, (name, runs_track)) in fleet.boats {
-        let is_named = question.boats.contains(&name);
-        if is_named || question.boats.is_empty() {
-            let found = search.of(boat, name).with_context(unreadable)?;
-            rows += found.spans.len() + found.reports.len();
-            ensure!(rows <= MOST_ROWS, Unanswerable::TooLong);
-            boats.extend((is_named || runs_track || found.known_until.is_some()).then_some(found));
-        }
-    }
+    let (from_s, to_s) = (at.or(since).unwrap_or(0), at.or(until).unwrap_or(u64::MAX));
+    let (track, now) = (fleet.track, date(fleet.now_s).unwrap_or_default());
+    ensure!(from_s <= fleet.now_s, Unanswerable::InTheFuture(now));
+    ensure!(from_s <= to_s, Unanswerable::Backwards);
+    let period = When { earliest: from_s * 1000, latest: to_s.saturating_mul(1000) };
+    let find = || {
+        let database = Database::open_to_read(data)?.map_or_else(Database::empty, Ok)?;
+        Search { question, track, database, period }.among(fleet.boats)
+    };
+    let boats = find().map_err(|error| match error.is::<Unanswerable>() {
+        true => error,
+        false => error.context(format!("cannot read {}", data.join(FILE).display())),
+    })?;
     let [at, since, until] = [at, since, until].map(|it| it.and_then(date));
     Ok(History {
-        track: fleet.track.to_string(),
+        track: track.to_string(),
         now,
         at,
         since,
@@ -101,32 +86,71 @@ pub fn search(data: &Path, mut fleet: Fleet, question: &Question) -> Result<Hist
 }
 
 impl Search<'_> {
-    fn of(&self, id: BoatId, boat: String) -> Result<BoatHistory> {
-        let chronicle = self.database.as_ref().map(|it| it.chronicle(id)).transpose()?;
-        let timeline = Timeline::new(chronicle.unwrap_or_default(), self.track);
-        let period =
-            When { earliest: self.period.0.saturating_mul(1000), latest: self.period.1.saturating_mul(1000) };
-        let mut spans = match self.question.at {
-            Some(_) => timeline.at(period.earliest),
-            None => timeline.during(period),
+    fn among(mut self, mut boats: BTreeMap<BoatId, (String, bool)>) -> Result<Vec<BoatHistory>> {
+        // A boat that has been revoked still has its past.
+        for (boat, name) in self.database.boats()? {
+            boats.entry(boat).or_insert((name, false));
+        }
+        let named = &self.question.boats;
+        if let Some(name) = named.iter().find(|&name| boats.values().all(|it| it.0 != *name)) {
+            return Err(Unanswerable::NoSuchBoat(name.clone()).into());
+        }
+        boats.retain(|_, (name, _)| named.is_empty() || named.contains(name));
+        let outlines = boats.keys().map(|&boat| self.database.outlines(boat, self.track));
+        let outlines = outlines.collect::<Result<Vec<_>>>()?;
+        // A loss from long before any boat had the version is not worth listing.
+        if let Some(version) =
+            self.question.version.filter(|_| self.question.at.is_none() && named.is_empty())
+        {
+            let began =
+                outlines.iter().flatten().filter(|it| it.versions.contains(&version)).map(|it| it.began_ms);
+            let first = began.min().unwrap_or(0).saturating_sub(VERSION_MARGIN_MS);
+            self.period.narrow(When::from(first));
+        }
+        let (mut found, mut rows) = (Vec::new(), 0);
+        for ((boat, (name, runs_track)), outlines) in boats.into_iter().zip(outlines) {
+            if runs_track || !named.is_empty() || !outlines.is_empty() {
+                let history = self.of(boat, name, &outlines)?;
+                rows += history.spans.len() + history.reports.len();
+                ensure!(rows <= MOST_ROWS, Unanswerable::TooLong);
+                found.push(history);
+            }
+        }
+        Ok(found)
+    }
+
+    fn of(&self, id: BoatId, boat: String, outlines: &[Outline]) -> Result<BoatHistory> {
+        let Self { question, period, .. } = *self;
+        let chronicle = match question.boats.is_empty() {
+            true => {
+                let version = question.version.filter(|_| question.at.is_none());
+                self.database
+                    .runs(id, Outline::bearing_on(outlines, period, version).iter().map(|it| it.run))?
+            }
+            false => self.database.chronicle(id)?,
         };
+        let timeline = Timeline::new(chronicle, self.track);
+        let mut spans =
+            if question.at.is_some() { timeline.at(period.earliest) } else { timeline.during(period) };
         let is_known =
             |span: &Span| matches!(span.state, State::Running { is_confirmed: true, .. } | State::Stopped);
-        let is_certain = self.question.at.map(|_| matches!(spans[..], [span] if is_known(span)));
+        let is_certain = question.at.map(|_| matches!(spans[..], [span] if is_known(span)));
         let is_open = spans.iter().any(|span| matches!(span.state, State::Unknown(_)));
-        if let Some(version) = self.question.version {
+        if let Some(version) = question.version {
             spans = self.about(version, &timeline, spans);
         }
-        let reports = match self.question.at {
-            Some(_) if self.question.wants_health || is_open => self.nearest(id)?,
-            None if self.question.wants_health => self.readings(id, self.period)?,
+        let reports = match question.at {
+            Some(_) if question.wants_health || is_open => self.nearest(id)?,
+            None if question.wants_health => {
+                self.database.readings(id, self.track, period.earliest / 1000..=period.latest / 1000)?
+            }
             _ => Vec::new(),
         };
-        let is_wanted =
-            |it: &Reading| self.question.version.is_none_or(|version| it.running == Some(version));
+        let is_wanted = |it: &Reading| question.version.is_none_or(|version| it.running == Some(version));
+        let known_until = outlines.iter().map(|it| it.ended.earliest).max().max(timeline.known_until());
         Ok(BoatHistory {
             boat,
-            known_until: timeline.known_until().and_then(|unix_ms| date(unix_ms / 1000)),
+            known_until: known_until.and_then(|unix_ms| date(unix_ms / 1000)),
             is_certain,
             spans: spans.into_iter().map(answer::Span::from).collect(),
             reports: reports.into_iter().filter(is_wanted).map(Into::into).collect(),
@@ -152,19 +176,10 @@ impl Search<'_> {
         spans
     }
 
-    fn readings(&self, boat: BoatId, (from, to): (u64, u64)) -> Result<Vec<Reading>> {
-        Ok(self
-            .database
-            .as_ref()
-            .map(|it| it.readings(boat, self.track, from..=to))
-            .transpose()?
-            .unwrap_or_default())
-    }
-
     /// The last report up to the time that is asked about, and the first after it.
     fn nearest(&self, boat: BoatId) -> Result<Vec<Reading>> {
-        let at = self.period.0;
-        let nearby = self.readings(boat, (at.saturating_sub(NEARBY_S), at + NEARBY_S))?;
+        let at = self.period.earliest / 1000;
+        let nearby = self.database.readings(boat, self.track, at.saturating_sub(NEARBY_S)..=at + NEARBY_S)?;
         let (before, after) = nearby.split_at(nearby.partition_point(|it| it.unix_s <= at));
         Ok(before.last().into_iter().chain(after.first()).copied().collect())
     }

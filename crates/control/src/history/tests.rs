@@ -108,6 +108,25 @@ fn a_version_is_listed_with_the_gaps_beside_it_and_with_the_boats_that_have_no_j
 }
 
 #[test]
+fn a_question_about_the_fleet_reads_fewer_runs_and_gives_the_same_answer() {
+    let place = fleet_of(&["auk"], 40);
+    let days = ["2025-12-31", "2026-01-01", "2026-01-14", "2026-02-09", "2026-02-11"];
+    for (day, hour, version) in
+        days.iter().flat_map(|day| [(day, 0, None), (day, 12, Some(3)), (day, 23, Some(9)), (day, 23, None)])
+    {
+        let time = || Some(format!("{day} {hour:02}:00Z"));
+        for (at, since, until) in [(time(), None, None), (None, time(), None), (None, None, time())] {
+            let [one, all] = [vec!["auk".into()], Vec::new()].map(|boats| {
+                let (at, since, until) = (at.clone(), since.clone(), until.clone());
+                let args = HistoryArgs { boats, at, since, until, version, health: false };
+                format!("{:#?}", ask(place.path(), args).boats[0])
+            });
+            assert_eq!(one, all, "{at:?} {since:?} {until:?} {version:?}");
+        }
+    }
+}
+
+#[test]
 fn no_name_is_a_formula_a_number_or_a_date_in_a_spreadsheet() {
     let place = fleet_of(&["=1+1", "-auk", "007", "1e5", "mar-12", "TRUE", "a,\"b\"", "marlin-7"], 1);
     let table = to_csv(&ask(place.path(), at("2026-01-01 10:00 UTC")), false).unwrap();

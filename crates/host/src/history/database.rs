@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_history::{Chronicle, Filed, Filing, Reading, Run};
+use driftnet_history::{Chronicle, Filed, Filing, Outline, Reading, Run, When};
 use driftnet_release::{BoatId, Hash, Score, TrackName, Version, journal::RunId};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row, TransactionBehavior, params};
 
@@ -19,13 +19,17 @@ pub const FILE: &str = "history.db";
 const FORMAT: u32 = 1;
 /// A backup reads the whole file in one go.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A boat that restarts every day takes about 100 kB a year. Beyond this its oldest runs go, so that no boat can fill the disk.
+/// A boat that restarts every day takes about 200 kB a year. Beyond this its oldest runs go, so that no boat can fill the disk.
 const MOST_BYTES_A_BOAT: i64 = 8 << 20;
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS boats (boat INTEGER PRIMARY KEY, name TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS runs (
         boat INTEGER, run INTEGER, ended_ms INTEGER NOT NULL, body BLOB NOT NULL, PRIMARY KEY (boat, run)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS outlines (
+        track TEXT, boat INTEGER, run INTEGER, follows INTEGER, began_ms INTEGER NOT NULL, known_ms INTEGER NOT NULL,
+        ended_ms INTEGER NOT NULL, lowest INTEGER NOT NULL, highest INTEGER NOT NULL, PRIMARY KEY (track, boat, run)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS readings (
         boat INTEGER, track TEXT, unix_s INTEGER, version INTEGER, score REAL, is_unhealthy INTEGER NOT NULL,
@@ -42,6 +46,13 @@ impl Database {
         }
         let database = Self::connect(place, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         Ok((database.format()? == FORMAT).then_some(database))
+    }
+
+    /// Stands in for a file that is not there yet.
+    pub fn empty() -> Result<Self> {
+        let connection = Connection::open_in_memory()?;
+        connection.execute_batch(SCHEMA)?;
+        Ok(Self(connection))
     }
 
     /// Also says whether the file is new.
@@ -109,6 +120,31 @@ impl Database {
 
     pub fn chronicle(&self, boat: BoatId) -> Result<Chronicle> {
         chronicle(&self.0, boat)
+    }
+
+    /// The boat's outlines, in the order of their latest ends.
+    pub fn outlines(&self, boat: BoatId, track: TrackName) -> Result<Vec<Outline>> {
+        let mut query = self.0.prepare_cached(
+            "SELECT run, follows, began_ms, known_ms, ended_ms, lowest, highest FROM outlines WHERE track = ? AND boat = ?",
+        )?;
+        let outlines = query.query_map(params![track.as_str(), boat.0], |row| {
+            let number = |column| row.get::<_, i64>(column).map(|it| it as u64);
+            Ok(Outline {
+                run: RunId(number(0)?),
+                follows: row.get::<_, Option<i64>>(1)?.map(|it| RunId(it as u64)),
+                began_ms: number(2)?,
+                ended: When { earliest: number(3)?, latest: number(4)? },
+                versions: Version(row.get(5)?)..=Version(row.get(6)?),
+            })
+        })?;
+        let mut outlines = outlines.collect::<Result<Vec<_>, _>>()?;
+        outlines.sort_unstable_by_key(|it| (it.ended.latest, it.began_ms));
+        Ok(outlines)
+    }
+
+    /// A chronicle with only these runs.
+    pub fn runs(&self, boat: BoatId, ids: impl Iterator<Item = RunId>) -> Result<Chronicle> {
+        runs(&self.0, boat, ids)
     }
 
     /// The boat's readings in that time, oldest first.
@@ -190,25 +226,54 @@ fn change<T>(
     ids: impl Iterator<Item = RunId>,
     work: impl FnOnce(&mut Chronicle) -> T,
 ) -> Result<T> {
+    let before = runs(connection, boat, ids)?;
+    let mut after = before.clone();
+    let result = work(&mut after);
+    for run in after.runs().filter(|run| before.run(run.id) != Some(run)) {
+        save(connection, boat, run)?;
+    }
+    if after.runs().count() > before.runs().count() {
+        drop_oldest_runs(connection, boat)?;
+    }
+    Ok(result)
+}
+
+fn save(connection: &Connection, boat: BoatId, run: &Run) -> Result<()> {
+    let (id, body) = (run.id.0 as i64, postcard::to_stdvec(run)?);
+    let body = [&body[..], &sum(boat, &body)].concat();
+    let mut save = connection.prepare_cached("INSERT OR REPLACE INTO runs VALUES (?, ?, ?, ?)")?;
+    save.execute(params![boat.0, id, signed(run.latest_ms()), body])?;
+    let mut save =
+        connection.prepare_cached("INSERT OR REPLACE INTO outlines VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    for (track, Outline { follows, began_ms, ended, versions, .. }) in Outline::of(run) {
+        let [began, known, ended] = [began_ms, ended.earliest, ended.latest].map(signed);
+        let (follows, lowest, highest) =
+            (follows.map(|it| it.0 as i64), versions.start().0, versions.end().0);
+        save.execute(params![track.as_str(), boat.0, id, follows, began, known, ended, lowest, highest])?;
+    }
+    Ok(())
+}
+
+/// It frees a quarter of the boat's room at once, since finding the outlines takes long.
+fn drop_oldest_runs(connection: &Connection, boat: BoatId) -> Result<()> {
+    let mut size = connection.prepare_cached("SELECT sum(length(body)) FROM runs WHERE boat = ?")?;
+    if size.query_row([boat.0], |row| row.get::<_, i64>(0))? > MOST_BYTES_A_BOAT {
+        let runs = "DELETE FROM runs WHERE boat = ?1 AND run IN (SELECT run FROM (
+            SELECT run, sum(length(body)) OVER (ORDER BY ended_ms DESC, run) AS bytes FROM runs WHERE boat = ?1
+        ) WHERE bytes > ?2)";
+        connection.execute(runs, params![boat.0, MOST_BYTES_A_BOAT / 4 * 3])?;
+        let outlines =
+            "DELETE FROM outlines WHERE boat = ?1 AND run NOT IN (SELECT run FROM runs WHERE boat = ?1)";
+        connection.execute(outlines, [boat.0])?;
+    }
+    Ok(())
+}
+
+fn runs(connection: &Connection, boat: BoatId, ids: impl Iterator<Item = RunId>) -> Result<Chronicle> {
     let mut query = connection.prepare_cached("SELECT body FROM runs WHERE boat = ? AND run = ?")?;
     let known = ids.map(|id| query.query_row(params![boat.0, id.0 as i64], |row| run(boat, row)).optional());
     let known = known.collect::<Result<Vec<_>, _>>()?;
-    let before: Chronicle = known.into_iter().flatten().flatten().collect();
-    let mut after = before.clone();
-    let result = work(&mut after);
-    let mut save = connection.prepare_cached("INSERT OR REPLACE INTO runs VALUES (?, ?, ?, ?)")?;
-    for run in after.runs().filter(|run| before.run(run.id) != Some(run)) {
-        let body = postcard::to_stdvec(run)?;
-        let body = [&body[..], &sum(boat, &body)].concat();
-        save.execute(params![boat.0, run.id.0 as i64, signed(run.latest_ms()), body])?;
-    }
-    if after.runs().count() > before.runs().count() {
-        let drop_oldest = "DELETE FROM runs WHERE boat = ?1 AND run IN (SELECT run FROM (
-            SELECT run, sum(length(body)) OVER (ORDER BY ended_ms DESC, run) AS bytes FROM runs WHERE boat = ?1
-        ) WHERE bytes > ?2)";
-        connection.prepare_cached(drop_oldest)?.execute(params![boat.0, MOST_BYTES_A_BOAT])?;
-    }
-    Ok(result)
+    Ok(known.into_iter().flatten().flatten().collect())
 }
 
 fn chronicle(connection: &Connection, boat: BoatId) -> Result<Chronicle> {
