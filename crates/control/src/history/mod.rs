@@ -9,8 +9,6 @@ mod answer;
 mod question;
 mod search;
 mod table;
-#[cfg(test)]
-mod tests;
 
 pub use self::{
     answer::{BoatHistory, History, Range, Reported, Span, State, Why},

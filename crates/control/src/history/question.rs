@@ -100,3 +100,30 @@ impl Moment {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_of_day_needs_a_zone() {
+        for text in ["2026-01-01", "2026-01-01T00:00Z", " 2026-01-01 01:00:00+01:00", "2026-01-01 00:00 UTC"]
+        {
+            assert_eq!(Moment::parse(text).unwrap(), Moment::UnixS(1_767_225_600), "{text}");
+        }
+        assert_eq!(Moment::parse("90m ago").unwrap(), Moment::SecondsAgo(5400));
+        for text in [
+            "2026-01-01 14:05",
+            "14:05",
+            "",
+            "ago",
+            "5M ago",
+            "2026-02-30",
+            "1969-12-31",
+            "tuesday",
+            "99999999999999999999d ago",
+        ] {
+            assert!(Moment::parse(text).is_err(), "{text}");
+        }
+    }
+}

@@ -2,8 +2,13 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use jiff::Timestamp;
+
 use super::words;
 use crate::history::{BoatHistory, History, Range, Reported, Span, State, Why};
+
+/// The boat's own clock is worth quoting only where shore's range is wider than this.
+const VAGUE_S: i64 = 120;
 
 impl Display for History {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
@@ -83,11 +88,11 @@ impl BoatHistory {
 }
 
 impl Span {
-    /// The boat's own clock is worth quoting only where shore's range is wider than a few minutes.
     fn beginning(&self) -> String {
-        let to_ten_minutes = |time: &Option<String>| time.as_ref().map(|it| it[..15].to_owned());
-        let (earliest, latest) = (to_ten_minutes(&self.began.earliest), to_ten_minutes(&self.began.latest));
-        match self.boats_clock.as_ref().filter(|_| earliest != latest) {
+        let unix_s = |time: &Option<String>| Some(time.as_ref()?.parse::<Timestamp>().ok()?.as_second());
+        let (earliest, latest) = (unix_s(&self.began.earliest), unix_s(&self.began.latest));
+        let is_vague = earliest.zip(latest).is_none_or(|(from, to)| to - from > VAGUE_S);
+        match self.boats_clock.as_ref().filter(|_| is_vague) {
             Some(time) => format!("{}, or {} by the boat's clock", self.began, plain(time)),
             None if earliest.is_none() && latest.is_none() => "at first".into(),
             None => self.began.to_string(),

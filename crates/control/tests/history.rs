@@ -1,13 +1,14 @@
+//! Questions to a history that is made up, and kept in a real database.
+
 use std::path::Path;
 
+use driftnet_control::history::{Fleet, History, HistoryArgs, State, search, to_csv};
 use driftnet_history::{DatedPiece, Filing, Reading, When};
 use driftnet_host::history::Database;
 use driftnet_release::{
     BoatId, Hash, Score, TrackName, Version,
     journal::{BootId, Deed, Entry, Page, Piece, RunId, Tag},
 };
-
-use super::{Fleet, History, HistoryArgs, State, question::Moment, search, to_csv};
 
 const DAY_S: u64 = 86_400;
 /// 1 January 2026.
@@ -137,33 +138,12 @@ fn no_name_is_a_formula_a_number_or_a_date_in_a_spreadsheet() {
 }
 
 #[test]
-fn a_time_of_day_needs_a_zone() {
-    for text in ["2026-01-01", "2026-01-01T00:00Z", " 2026-01-01 01:00:00+01:00", "2026-01-01 00:00 UTC"] {
-        assert_eq!(Moment::parse(text).unwrap(), Moment::UnixS(NEW_YEAR_S), "{text}");
-    }
-    assert_eq!(Moment::parse("90m ago").unwrap(), Moment::SecondsAgo(5400));
-    for text in [
-        "2026-01-01 14:05",
-        "14:05",
-        "",
-        "ago",
-        "5M ago",
-        "2026-02-30",
-        "1969-12-31",
-        "tuesday",
-        "99999999999999999999d ago",
-    ] {
-        assert!(Moment::parse(text).is_err(), "{text}");
-    }
-}
-
-#[test]
 #[ignore = "a benchmark, which prints its figures"]
 fn a_year_of_900_boats() {
     let names = Vec::from_iter((1..=900).map(|number| format!("boat{number}")));
     let place = fleet_of(&Vec::from_iter(names.iter().map(String::as_str)), 365);
     let size = std::fs::metadata(place.path().join(driftnet_host::history::FILE)).unwrap().len();
-    driftnet_host::warn(format_args!("The file has {} MB.", size / 1_000_000));
+    println!("The file has {} MB.", size / 1_000_000);
     let one_boat = || HistoryArgs { boats: vec!["boat450".into()], ..HistoryArgs::default() };
     for (what, args) in [
         ("One boat at one time", HistoryArgs { at: Some("2026-06-09 14:05Z".into()), ..one_boat() }),
@@ -174,6 +154,6 @@ fn a_year_of_900_boats() {
     ] {
         let began = std::time::Instant::now();
         let rows = to_csv(&ask(place.path(), args), false).unwrap().lines().count();
-        driftnet_host::warn(format_args!("{what}: {rows} rows in {:.0?}", began.elapsed()));
+        println!("{what}: {rows} rows in {:.0?}", began.elapsed());
     }
 }
