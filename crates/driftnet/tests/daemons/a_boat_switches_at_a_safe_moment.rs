@@ -23,7 +23,10 @@ fn a_boat_waits_for_a_yes_or_an_admins_waiver_and_reverts_without_either() {
         status.contains("when last heard: auk, brant.") && status.contains("has no `may_switch`: coot.")
     });
     let boats = harbour.at_shore("status --boats");
-    assert!(boats.contains("safe moment to switch to 2") && boats.contains("`may_switch` had put it off for"), "{boats}");
+    assert!(
+        boats.contains("safe moment to switch to 2") && boats.contains("`may_switch` had put it off for"),
+        "{boats}"
+    );
     assert!(harbour.ok("status --config auk/driftnet.toml").contains("`may_switch` says \"not now\""));
     assert!(
         harbour.read("brant/log").contains("no gpsd") && !harbour.read("auk/log").contains("command failed")

@@ -213,7 +213,7 @@ impl Draw {
             let shores = Vec::from_iter(names.filter(|name| name.starts_with("shore")));
             scenario = holds::add_jumps(&scenario, &shores, dice(seed, "swarm's clocks", 0));
         }
-        if MOMENTS.contains(&seed) {
+        if MOMENTS.contains(&seed) || DATED.contains(&seed) && mixes_in("swarm's moments", 4) {
             scenario = moments::add(&scenario, dice(seed, "swarm's moments", 0));
         }
         Self { seed, scenario, positions }

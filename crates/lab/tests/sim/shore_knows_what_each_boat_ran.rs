@@ -6,6 +6,9 @@ use driftnet_lab::{
     sim,
 };
 
+use driftnet_node::wire::{Body, Message};
+use driftnet_release::MissingList;
+
 use crate::common;
 
 /// The eastern boats run version 2 and revert, each in a different start of their computers, while they are cut off.
@@ -82,4 +85,47 @@ fn a_shore_that_was_down_learns_from_the_others_of_boats_that_have_gone() {
         { after = '1m', do = 'stage', version = 2, percent = 100 }, { after = '5m', do = 'rollback', version = 2 },
         { after = '5m', do = 'kill', boats = 'all' }, { after = '1m', do = 'start', boats = 'shore-east' },";
     assert_whole(&play(Chart::read(coast.as_bytes()).unwrap(), events));
+}
+
+/// A frame counts whole if it has only pieces of journals, or a list with any receipt.
+#[test]
+#[ignore = "a benchmark, which prints its figures"]
+fn what_the_entries_add_to_the_main_job() {
+    const PIECE: u8 = 52;
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/kestrel-channel.toml");
+    let scenario = Scenario::load(file.as_ref(), &["settled_for=20m".parse().unwrap()]).unwrap();
+    let (mut symbols, mut history, mut by_last_symbol) = (0, 0, 0);
+    let outcome = sim::run_tapped(&scenario, Default::default(), |frame| {
+        let Body::Messages(messages) = &frame.body else {
+            (symbols, by_last_symbol) = (symbols + frame.body.datagram_size(), history);
+            return;
+        };
+        for message in messages {
+            history += match message {
+                Message::Reports(batch) if batch.envelopes.iter().all(|it| it.report[0] == PIECE) => {
+                    frame.body.datagram_size()
+                }
+                Message::Reports(batch) => batch
+                    .envelopes
+                    .iter()
+                    .filter(|it| it.report[0] == PIECE)
+                    .map(|it| it.report.len() + 3)
+                    .sum(),
+                Message::MissingList(signed)
+                    if !MissingList::claimed(signed).unwrap().answered.is_empty() =>
+                {
+                    frame.body.datagram_size()
+                }
+                _ => 0,
+            };
+        }
+    });
+    let report = outcome.unwrap().report;
+    let percent = |bytes: usize| 100.0 * bytes as f64 / symbols as f64;
+    println!("{report}\n{:?}", report.histories);
+    println!(
+        "Of the symbols' bytes: {:.3}% until the last symbol, and {:.3}% in all",
+        percent(by_last_symbol),
+        percent(history)
+    );
 }

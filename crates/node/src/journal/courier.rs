@@ -65,7 +65,10 @@ impl Courier {
             return;
         }
         let MissingList { stamp, clock, boats_per_shore: boats, .. } = *list;
-        self.list = Some(HeardList { stamp, clock, boats, heard_at: now });
+        if self.list.replace(HeardList { stamp, clock, boats, heard_at: now }).is_none() {
+            // Any turn was drawn for a fleet of another size.
+            self.turn = None;
+        }
         let answered = |unanswered: &Recent<(Tag, Position, Position), 16>, receipt| {
             let named = unanswered.iter().filter(|it| list.answered.contains(&(boat, it.0.answer(receipt))));
             named.map(|&(_, from, end)| (from, end)).max()
@@ -109,7 +112,7 @@ impl Courier {
 
     pub fn note_sent(&mut self, now: Time, slower: f64, tag: Tag, end: Position) {
         let beats = if end > self.sent { 0 } else { self.beats.0.saturating_add(1) };
-        let first = FIRST_BEAT.max(self.spread(slower) * 2);
+        let first = FIRST_BEAT.max(self.spread(slower));
         self.beats = (beats, now + backoff(first, beats, LONGEST_BEAT.max(first)));
         self.unanswered.push((tag, self.sent, end));
         self.sent = end;

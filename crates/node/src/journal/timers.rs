@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use driftnet_base::{millis, seconds};
+use driftnet_base::seconds;
 
 /// A piece waits at least this long, so that a load and its confirmation usually travel together.
 pub(super) const MIN_DELAY: Duration = seconds(2);
-/// A fleet that has switched all at once then sends three pieces a second, and a shore takes in about 26 reports.
-pub(super) const SPREAD_PER_BOAT: Duration = millis(300);
+/// A fleet that has switched all at once then sends one piece a second, and a shore takes in about 26 reports. Three a second
+/// took too much of the air from a crowd's alarms.
+pub(super) const SPREAD_PER_BOAT: Duration = seconds(1);
 pub(super) const MIN_SPREAD: Duration = seconds(5);
 /// A boat that has just started waits this long for a list, which dates its piece and says how large the fleet is.
 pub(super) const FIRST_LIST_TIMEOUT: Duration = seconds(60);
