@@ -24,6 +24,8 @@ pub(crate) const REVERT_QUESTION_DELAY: Duration = seconds(5);
 pub(crate) const RESTART_POLL_TIME: Duration = seconds(60);
 /// Reports that are written together can take a serial number this far past the seconds since the boat's start.
 pub(crate) const SERIAL_LEAD: Duration = seconds(5);
+/// How often shore's map of the fleet is made anew for the transfer.
+pub(crate) const MAP_INTERVAL: Duration = seconds(5);
 
 // Missing-report lists.
 

@@ -1,6 +1,6 @@
 //! What a strategy is, what it is told, and all that it can do.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Position, Radio, Rng, Spells, Time, crowd};
 
@@ -51,6 +51,19 @@ pub trait Strategy: Send {
     fn take_slow_link(&mut self) -> Option<SlowLink> {
         None
     }
+
+    /// At a shore: what the boats have last reported of where they are. It replaces any earlier map.
+    fn set_map(&mut self, _map: Arc<[Whereabouts]>) {}
+}
+
+/// One boat on shore's map.
+pub struct Whereabouts {
+    pub boat: BoatId,
+    pub position: Option<Position>,
+    /// How far the boat is from shore.
+    pub hops: u8,
+    /// A few of the stations in its range.
+    pub neighbours: Vec<BoatId>,
 }
 
 pub struct SlowLink {

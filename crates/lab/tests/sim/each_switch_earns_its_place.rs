@@ -69,6 +69,12 @@ fn rounds_follow_the_worst_delivery() {
 }
 
 #[test]
+fn a_timetable_keeps_a_narrow_fleet_in_step() {
+    let chart = fleets::draw(Kind::Harbours, 100, 67247).unwrap();
+    assert_costs(1.05, cost_of("tdma.timetable = false", &chart.points()[1..], "7900kB", ""));
+}
+
+#[test]
 fn senders_learn_their_interferers() {
     assert_costs(1.05, cost_of("tdma.learn_interferers = false", &square(), "6MB", "sense = 1.8"));
 }

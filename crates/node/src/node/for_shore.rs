@@ -1,9 +1,12 @@
 //! What shore needs of its node, beyond what a boat's driver does.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use driftnet_base::{Radio, RadioNumber, Rng, Time};
 use driftnet_release::{BitSet, MissingList, Question, Record, Release, Secret, Stamp, Verified, role};
 use driftnet_store::Noted;
+use driftnet_transfer::Whereabouts;
 
 use super::Node;
 use crate::{
@@ -119,6 +122,11 @@ impl Node {
     /// Whether a release is moving within earshot.
     pub fn hears_a_transfer(&self) -> bool {
         self.interfaces.iter().any(|it| it.egress.is_busy(self.cx.now))
+    }
+
+    /// Tells the transfer of each radio where the boats are.
+    pub fn set_map(&mut self, map: Arc<[Whereabouts]>) {
+        self.transfers.iter_mut().for_each(|transfer| transfer.strategy.set_map(map.clone()));
     }
 
     /// Floods a signed missing-report list to the fleet.

@@ -151,6 +151,14 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
         ("pause", tdma::Message::Pause.into()),
         (
+            "timetable",
+            tdma::Message::Timetable(tdma::Timetable {
+                tag: 7,
+                senders: [vec![TO], vec![], vec![BoatId(300)]],
+            })
+            .into(),
+        ),
+        (
             "guests",
             tdma::Message::Guests(vec![GuestNeeds {
                 stream: STREAM,

@@ -5,10 +5,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use driftnet_base::{Recent, Time, millis};
+use driftnet_node::transfer::Whereabouts;
 use driftnet_release::{
     BoatId, Epoch, HookFailure, Report, Stamp, State, Verified, Version, verdict::Measurements,
 };
@@ -436,6 +438,18 @@ impl ReportTable {
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
         self.rows.get(&boat).map(|row| now - row.heard_at)
+    }
+
+    /// Where the boats are that have reported lately.
+    pub(crate) fn map(&self, now: Time) -> Arc<[Whereabouts]> {
+        let rows = self.rows.iter().filter(|(_, row)| now - row.heard_at < LATELY);
+        rows.map(|(&boat, Row { report, .. })| Whereabouts {
+            boat,
+            position: report.position,
+            hops: report.hops,
+            neighbours: report.neighbours.clone(),
+        })
+        .collect()
     }
 
     pub fn heard(&self, boat: BoatId, now: Time) -> Heard {

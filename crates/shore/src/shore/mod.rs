@@ -58,6 +58,8 @@ pub struct Shore {
     fleet_troubles: FleetTroubles,
     /// When shore next judges the fleet.
     look_at: Time,
+    /// When shore next tells its node where the boats are.
+    map_at: Time,
 }
 
 impl Shore {
@@ -86,6 +88,7 @@ impl Shore {
             boat_logs: BoatLogs::default(),
             fleet_troubles: FleetTroubles::default(),
             look_at: now,
+            map_at: now,
             cx,
         };
         shore.holds.note_found(&shore.cx);

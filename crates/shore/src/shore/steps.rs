@@ -12,7 +12,7 @@ use crate::{
     orders::{Refusal, Step, rollback},
     recovery, reverts,
     rollout::{self, Move},
-    timers::{DISK_TIMEOUT, JUDGE_INTERVAL},
+    timers::{DISK_TIMEOUT, JUDGE_INTERVAL, MAP_INTERVAL},
 };
 
 impl Shore {
@@ -23,6 +23,10 @@ impl Shore {
             self.tidy_log();
         }
         let cx = &mut self.cx;
+        if cx.now >= self.map_at {
+            self.map_at = cx.now + MAP_INTERVAL;
+            cx.node.set_map(self.tracks[TrackName::DEFAULT].reports.map(cx.now));
+        }
         cx.saving_since = cx.node.is_saving().then(|| cx.saving_since.unwrap_or(cx.now));
         match cx.saving_since {
             None => self.take_a_step(),

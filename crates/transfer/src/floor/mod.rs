@@ -181,4 +181,8 @@ impl<S: Strategy> Strategy for Floor<S> {
     fn model_cost(&self) -> u64 {
         self.strategy.model_cost()
     }
+
+    fn set_map(&mut self, map: std::sync::Arc<[crate::Whereabouts]>) {
+        self.strategy.set_map(map);
+    }
 }

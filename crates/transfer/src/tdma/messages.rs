@@ -55,6 +55,8 @@ pub enum Message {
     Guests(Vec<GuestNeeds>),
     /// Under a cap: I hear symbols in my rests. Whoever has a turn, in any schedule, pause it.
     Pause,
+    /// After a beacon: the senders that the coordinator has chosen.
+    Timetable(Timetable),
 }
 
 impl Protocol for Message {
@@ -121,6 +123,15 @@ pub struct GuestNeeds {
     pub needs: Needs,
     /// The chunks that the sender lacks of all other deltas.
     pub queued: u16,
+}
+
+/// Senders that can bring each chunk to every boat in three rounds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timetable {
+    /// The [`Schedule::tag`] of the schedule that it is for.
+    pub tag: u8,
+    /// The boats that each value of [`Params::phase`] favours, in place of those at that many hops.
+    pub senders: [Vec<BoatId>; 3],
 }
 
 /// A bid for the next round.

@@ -12,6 +12,8 @@ const DEAF_BELOW: f64 = 0.45;
 const DEAF_WEIGHT: f64 = 0.3;
 /// A boat that does not hear us weighs this much less again, so that a sender which it does hear wins.
 const OUT_OF_REACH: f64 = 0.1;
+/// A sender of the timetable weighs this many times more, since it has no round to spare.
+const TIMETABLED: f64 = 6.0;
 /// After this many rounds without a beacon, a delegate is taken to have gone.
 const GONE_ROUNDS: u8 = 6;
 /// A boat that has had no turn within this many rounds is a leaf, and no relay.
@@ -31,6 +33,8 @@ pub(super) struct Peer {
     pub has_one_feeder: bool,
     /// Whether the peer hears a delegate that is further from shore.
     pub is_relay: bool,
+    /// Whether the [timetable](super::timetable) has the peer as a sender.
+    pub is_timetabled: bool,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
     /// What the peer will lack when this round ends: what it last said, less what it has been sent since.
@@ -70,6 +74,7 @@ impl Peer {
             has_lone_relay: false,
             has_one_feeder: false,
             is_relay: false,
+            is_timetabled: false,
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
@@ -252,6 +257,8 @@ impl Peer {
         let lack = self.lack(utility).min(self.progress.most_lacked()) + f64::from(self.queued);
         let importance = if utility.config.subtree_weights { self.importance() } else { 1.0 };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
+        let is_favoured = self.is_timetabled && utility.params.phase.is_some();
+        let importance = importance * if is_favoured { TIMETABLED } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
             0.0
         } else if self.is_leaf() && self.was_slow {

@@ -29,6 +29,10 @@ pub(super) const PROBE_ANSWER_INTERVAL: Duration = millis(50);
 pub(super) const PROBE_ANSWER_BURST: Duration = seconds(60);
 /// How long the last schedule's parameters are reused. The guess is that the air is then quiet enough to time batches.
 pub(super) const ESTIMATE_LIFETIME: Duration = seconds(600);
+/// The time between slices of the search for a timetable, which leaves most of the processor to the probe.
+pub(super) const SEARCH_SLICE_INTERVAL: Duration = millis(5);
+/// Shore's map may be this far out of date, since an idle boat reports every ten minutes.
+pub(super) const MAP_AGE: Duration = seconds(600);
 
 // Keeping a schedule.
 

@@ -5,7 +5,7 @@ use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd};
 
 use super::{
     Config, Delegate, Message, Subtree, answers::PaceAnswers, delegates::DelegateRole,
-    interferers::Interferers, peer::Peer, phase, timers,
+    interferers::Interferers, peer::Peer, phase, timers, timetable::Mooring,
 };
 use crate::{Class, Context, Payload};
 
@@ -30,6 +30,7 @@ pub(super) struct Topology {
     pub role: DelegateRole,
     pub interferers: Interferers,
     pub answers: PaceAnswers,
+    pub mooring: Mooring,
     /// This boat's own subtree.
     subtree: Subtree,
     pub has_lone_relay: bool,

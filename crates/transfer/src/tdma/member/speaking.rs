@@ -39,6 +39,8 @@ const INTRODUCTIONS: f64 = 0.5;
 const RELAY_POINTS: u16 = 22;
 /// The bonus for a sender at the distance from shore that the round's [phase](crate::tdma::phase) favours.
 const PHASE_POINTS: u16 = 108;
+/// The bonus for a sender whose round it is by the [timetable](crate::tdma::timetable). It is as much as five chunks of lag.
+const TIMETABLE_POINTS: u16 = 192;
 /// The phase favours a plan only if this share of its utility is for boats further from shore.
 const MIN_OUTWARD_SHARE: f64 = 0.25;
 /// Bytes that a beacon's frame leaves for its signature.
@@ -176,12 +178,15 @@ impl Member {
 
     /// The points that keep relays in step: for passing a chunk on at once, and for being in phase.
     fn bonus(&self, cx: &Context, topology: &Topology) -> u16 {
+        let for_relaying = if self.since.fed == 0 { RELAY_POINTS } else { 0 };
+        if self.timetable.is_some() {
+            return for_relaying + if self.is_timetabled_next(cx.id) { TIMETABLE_POINTS } else { 0 };
+        }
         let hops = cx.neighbours.hops();
         let outward = topology.peers.iter().zip(&self.plan.gains).filter(|(peer, _)| peer.hops > hops);
         // A boat that would only mend a hole at the relay beside it must not take that relay's round.
         let is_in_phase = self.timing.round.phase_after(1) == Some(hops % PHASES)
             && outward.map(|(_, gain)| gain).sum::<f64>() >= MIN_OUTWARD_SHARE * self.plan.total();
-        let for_relaying = if self.since.fed == 0 { RELAY_POINTS } else { 0 };
         for_relaying + if is_in_phase { PHASE_POINTS } else { 0 }
     }
 
@@ -233,6 +238,7 @@ impl Member {
     pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
         let is_first_step = self.election.step == 0;
         let beacon = self.beacon(cx, topology);
+        let timetable = self.timetable_to_tell(cx.id, &beacon);
         self.needs_changed = false;
         self.election.bid = self.election.own.score;
         let class = if is_first_step { Class::Beacon } else { Class::Control };
@@ -252,7 +258,7 @@ impl Member {
         let guests =
             (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
         let mut room = Room((MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len()));
-        let others = guests.into_iter().chain(introduction.into_iter().flatten());
+        let others = guests.into_iter().chain(timetable).chain(introduction.into_iter().flatten());
         let others = others.filter(|it| room.take(it.frame_len()));
         cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
     }
