@@ -4,7 +4,8 @@
 //!
 //! In a fleet with such a relay, each round therefore favours the senders at every third hop from shore. A wide fleet
 //! does better than three rounds a chunk, so there the coordinator leaves the phase off. Each lone relay recognises itself
-//! from its neighbours' lists, and the news goes to the coordinator with the [subtrees](super::subtree).
+//! from its neighbours' lists, and the news goes to the coordinator with the [subtrees](super::subtree). Where shore has found a
+//! [timetable](super::timetable), that takes the place of the hops.
 
 use driftnet_base::Neighbours;
 
