@@ -61,6 +61,8 @@ pub struct Shore {
     fleet_troubles: FleetTroubles,
     /// When shore next judges the fleet.
     look_at: Time,
+    /// When shore next tells its node where the boats are.
+    map_at: Time,
 }
 
 impl Shore {
@@ -90,6 +92,7 @@ impl Shore {
             historian: Historian::default(),
             fleet_troubles: FleetTroubles::default(),
             look_at: now,
+            map_at: now,
             cx,
         };
         shore.holds.note_found(&shore.cx);
