@@ -10,6 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use driftnet_base::Time;
 use driftnet_node::Ledger;
 use driftnet_release::{BitSet, BoatId, Content, Epoch, Stage, State, TrackName, Version, Waiting};
 
@@ -28,6 +29,8 @@ const MOST_TRIED: usize = 1024;
 pub(crate) struct Forbidden<'a> {
     track: TrackFacts<'a>,
     versions: BTreeMap<Version, Recalled<'a>>,
+    /// The one that shore learnt of last.
+    latest: Option<Version>,
     exposures: Exposures,
 }
 
@@ -42,20 +45,6 @@ impl Recalled<'_> {
     fn could_reach(&self, boat: BoatId, ran_the_track: bool) -> bool {
         let is_for_it = |it: &&Stage| it.includes(boat) && (ran_the_track || !it.is_for_all());
         ran_the_track && !self.are_all || self.stages.iter().any(is_for_it)
-    }
-}
-
-/// Where one boat stands.
-pub(crate) struct Reverts {
-    /// The forbidden versions that it could have got.
-    pub exposed_to: Vec<Version>,
-    /// Those of them that it has cleared itself of.
-    pub has_left: Vec<Version>,
-}
-
-impl Reverts {
-    pub fn are_owed(&self) -> bool {
-        self.has_left.len() < self.exposed_to.len()
     }
 }
 
@@ -86,7 +75,8 @@ impl<'a> Forbidden<'a> {
             let fate = if ledger.release(version).is_some() { Fate::Succeeded } else { Fate::Dropped };
             versions.entry(version).or_insert(Recalled { fate, stages: Vec::new(), are_all: false });
         }
-        Self { track, versions, exposures }
+        let since = |it: &Version| track.reports.forbidden_since(*it).unwrap_or(Time::NEVER);
+        Self { track, latest: versions.keys().copied().max_by_key(since), versions, exposures }
     }
 
     /// Whether a boat that names this version has yet to hear that it must not run it.
@@ -106,42 +96,106 @@ impl<'a> Forbidden<'a> {
         self.exposures.partings.iter().any(could_get)
     }
 
-    pub fn reverts_of(&self, boat: BoatId) -> Reverts {
-        let track = self.track;
-        let (is_on_track, word) =
-            (track.cx.trust().is_run_by(track.name, boat), track.reports.last_ran(boat));
-        let is_heir = word.is_none() && self.exposures.heirs.contains(&boat);
-        let is_exposed = |(&version, recalled): (&Version, &Recalled)| {
-            let could_get = is_heir && !(recalled.are_all && recalled.stages.is_empty())
-                || recalled.could_reach(boat, is_on_track || self.exposures.could_get(boat, version))
-                || self.could_reach_a_clone(version, recalled);
-            (could_get || word.is_some_and(|it| it.state.running == Some(version))).then_some(version)
+    pub fn standing_of(&self, boat: BoatId) -> Standing<'_> {
+        let TrackFacts { cx, name, reports, .. } = self.track;
+        let word = reports.last_ran(boat);
+        Standing {
+            forbidden: self,
+            boat,
+            word,
+            is_on_track: cx.trust().is_run_by(name, boat),
+            is_heir: word.is_none() && self.exposures.heirs.contains(&boat),
+            is_believed: !self.track.is_cloned(boat)
+                && (word.is_none() || reports.since_start(boat).is_some()),
+        }
+    }
+}
+
+/// Where one boat stands.
+pub(crate) struct Standing<'a> {
+    forbidden: &'a Forbidden<'a>,
+    boat: BoatId,
+    word: Option<&'a LastRan>,
+    is_on_track: bool,
+    is_heir: bool,
+    /// Whether what it has said can clear it.
+    is_believed: bool,
+}
+
+/// What a view shows of that.
+pub(crate) struct Reverts {
+    /// The forbidden versions that it could have got, oldest first.
+    pub exposed_to: Vec<Version>,
+    /// Those of them that it has cleared itself of.
+    pub has_left: Vec<Version>,
+}
+
+impl Reverts {
+    pub fn are_owed(&self) -> bool {
+        self.has_left.len() < self.exposed_to.len()
+    }
+}
+
+impl Standing<'_> {
+    /// The forbidden versions that the boat may still run, newest first.
+    fn owed(&self) -> impl DoubleEndedIterator<Item = Version> {
+        let Forbidden { track, versions, latest, .. } = self.forbidden;
+        // A word that follows every rollback clears all the versions below the one that it names.
+        let follows_all = |word: &&LastRan| latest.is_some_and(|it| track.reports.is_written_after(word, it));
+        let lowest =
+            self.word.filter(follows_all).filter(|_| self.is_believed).and_then(|it| it.state.running);
+        let open = versions.range(lowest.unwrap_or(Version(0))..).rev();
+        open.filter(|&(&version, it)| self.is_exposed(version, it) && !self.has_left(version))
+            .map(|(&it, _)| it)
+    }
+
+    /// Tells only of the `named` versions, and of the oldest and the newest that the boat may still run. To tell of all would
+    /// cost boats times rollbacks.
+    pub fn reverts(&self, named: &BTreeSet<Version>) -> Reverts {
+        let versions = &self.forbidden.versions;
+        let is_exposed =
+            |version: &Version| versions.get(version).is_some_and(|it| self.is_exposed(*version, it));
+        let mut exposed_to = Vec::from_iter(named.iter().copied().filter(is_exposed));
+        let has_left = exposed_to.iter().copied().filter(|&it| self.has_left(it)).collect();
+        let mut owed = self.owed();
+        exposed_to
+            .extend([owed.next(), owed.next_back()].into_iter().flatten().filter(|it| !named.contains(it)));
+        exposed_to.sort_unstable();
+        Reverts { exposed_to, has_left }
+    }
+
+    fn is_exposed(&self, version: Version, recalled: &Recalled) -> bool {
+        let Self { forbidden, boat, .. } = *self;
+        self.is_heir && !(recalled.are_all && recalled.stages.is_empty())
+            || recalled.could_reach(boat, self.is_on_track || forbidden.exposures.could_get(boat, version))
+            || forbidden.could_reach_a_clone(version, recalled)
+            || self.word.is_some_and(|it| it.state.running == Some(version))
+    }
+
+    fn has_left(&self, version: Version) -> bool {
+        let (forbidden, boat, track) = (self.forbidden, self.boat, self.forbidden.track);
+        if !self.is_believed {
+            return false;
+        }
+        let Some(word) = self.word else {
+            // An heir that has fallen back to an earlier program knows nothing of its duty.
+            return track.reports.relayed_after(boat, version).is_some_and(|it| {
+                !forbidden.bars(&it.newest) && it.inherited.map_or(!self.is_heir, |it| !forbidden.bars(&it))
+            });
         };
-        let exposed_to: Vec<_> = self.versions.iter().filter_map(is_exposed).collect();
-        let is_left = |&version: &Version| {
-            let Some(word) = word else {
-                // An heir that has fallen back to an earlier program knows nothing of its duty.
-                return track.reports.relayed_after(boat, version).is_some_and(|it| {
-                    !self.bars(&it.newest) && it.inherited.map_or(!is_heir, |it| !self.bars(&it))
-                });
-            };
-            let is_just_barred = self.bars(&version) && track.reports.was_succeeded(version);
-            track.reports.since_start(boat).is_some()
-                && match word.state.running.cmp(&Some(version)) {
-                    // It may have fallen back to this version since an earlier report.
-                    Ordering::Greater => track.reports.is_after_rollback(word, version),
-                    Ordering::Equal if self.bars(&version) => false,
-                    // A boat on an older version could move on to this one, unless it has heard that it must not.
-                    _ => {
-                        !word.bound_for.iter().chain([&word.state.newest]).any(|it| self.bars(it))
-                            && !is_just_barred
-                            && !may_mean_the_withdrawn(track, boat, word, version)
-                            && track.reports.is_after_rollback(word, version)
-                    }
-                }
-        };
-        let may_clear = exposed_to.iter().copied().filter(|_| !track.is_cloned(boat));
-        Reverts { has_left: may_clear.filter(is_left).collect(), exposed_to }
+        match word.state.running.cmp(&Some(version)) {
+            // It may have fallen back to this version since an earlier report.
+            Ordering::Greater => track.reports.is_after_rollback(word, version),
+            Ordering::Equal if forbidden.bars(&version) => false,
+            // A boat on an older version could move on to this one, unless it has heard that it must not.
+            _ => {
+                let is_just_barred = forbidden.bars(&version) && track.reports.was_succeeded(version);
+                !word.bound_for.iter().chain([&word.state.newest]).any(|it| forbidden.bars(it))
+                    && !is_just_barred
+                    && !may_mean_the_withdrawn(track, boat, word, version)
+                    && track.reports.is_after_rollback(word, version)
+            }
+        }
     }
 }
 
@@ -160,8 +214,7 @@ pub(crate) fn watch(cx: &Context, name: TrackName, reports: &mut ReportTable) {
         if is_beyond_all || state.running.iter().chain([&state.newest]).any(|it| forbidden.bars(it)) {
             return false;
         }
-        let Reverts { exposed_to, has_left } = forbidden.reverts_of(boat);
-        exposed_to.iter().any(|it| has_left.binary_search(it).is_err() && is_due(it))
+        forbidden.standing_of(boat).owed().any(|it| is_due(&it))
     };
     let boats = track.cx.credentials.roster.ever_enrolled(trust).map(|it| it.id);
     let boats =

@@ -83,6 +83,24 @@ fn later_rollbacks_and_a_restart_clear_nobody() {
 }
 
 #[test]
+fn a_boats_row_does_not_grow_with_rollbacks_and_names_the_newest_version_that_it_may_run() {
+    let mut shore = staged_for_all();
+    shore.order(Order::Abort(NEW));
+    let first = driftnet_shore::rollback(shore.node.ledger(), NEW).unwrap();
+    // The newest number is rolled back first, so it is not among the latest rollbacks.
+    for version in (3..40).rev().map(Version) {
+        shore.submit(&Rollback { version, ..first }.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+    }
+    shore.wait(20);
+    shore.hear([2], on_the_factory_version);
+    let view = shore.view();
+    let newest = |boat: usize| view.boats[boat - 1].unreverted_from().last();
+    assert_eq!([newest(2), newest(3)], [None, Some(Version(39))]);
+    assert!(view.history.rollbacks.iter().all(|it| it.entry.version != Version(39)));
+    assert!(view.boats.iter().all(|it| it.rolled_back_stages.len() <= view.history.rollbacks.len() + 2));
+}
+
+#[test]
 fn a_newer_release_does_not_hide_that_a_boat_is_bound_for_the_version() {
     let mut shore = staged_for_all();
     shore.order(Order::Abort(NEW));

@@ -363,8 +363,11 @@ impl ReportTable {
 
     /// Whether the boat had dropped the version when it spoke, or spoke under a list that is later than the rollback.
     pub(crate) fn is_after_rollback(&self, word: &LastRan, version: Version) -> bool {
-        word.has_dropped(version)
-            || self.forbidden_since(version).is_some_and(|since| word.written_after >= Some(since))
+        word.has_dropped(version) || self.is_written_after(word, version)
+    }
+
+    pub(crate) fn is_written_after(&self, word: &LastRan, version: Version) -> bool {
+        self.forbidden_since(version).is_some_and(|since| word.written_after >= Some(since))
     }
 
     /// Whether only a new report from the boat can show that its row is the latest.

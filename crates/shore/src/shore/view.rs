@@ -32,9 +32,14 @@ impl Shore {
         let (holds, awaited_logs) =
             (self.holds.shown(track, self.is_in_charge()), self.boat_logs.awaited(cx));
         let (forbidden, trust) = (Forbidden::on(track), ledger.trust());
+        let (history, unlogged_rollbacks) =
+            (history(track), unlogged_rollbacks(track, self.cluster.as_ref()));
+        let logged = history.rollbacks.iter().map(|it| it.entry.version);
+        let latest = logged.chain(unlogged_rollbacks.iter().copied()).collect();
         let enrolled = cx.credentials.roster.ever_enrolled(trust);
-        let (revoked, fleet): (Vec<_>, Vec<_>) =
-            enrolled.map(|it| (it, forbidden.reverts_of(it.id))).partition(|(it, _)| trust.is_revoked(it.id));
+        let (revoked, fleet): (Vec<_>, Vec<_>) = enrolled
+            .map(|it| (it, forbidden.standing_of(it.id).reverts(&latest)))
+            .partition(|(it, _)| trust.is_revoked(it.id));
         let revoked = revoked.into_iter().filter(|(_, reverts)| reverts.are_owed());
         let shown = fleet
             .into_iter()
@@ -96,8 +101,8 @@ impl Shore {
             revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
             shores: self.cluster.as_ref().map_or_else(Vec::new, |it| it.shores(cx, &self.signing, name, now)),
             gateways: gateways(cx),
-            history: history(track),
-            unlogged_rollbacks: unlogged_rollbacks(track, self.cluster.as_ref()),
+            history,
+            unlogged_rollbacks,
             audit: cx.log.entries().iter().filter(|entry| entry.bears_on(track.name)).cloned().collect(),
             displaced: Vec::new(),
         }

@@ -158,7 +158,8 @@ pub struct BoatView {
     pub is_current: bool,
     /// The state in its latest report that names a model, and how many seconds old that is at least.
     pub last_ran: Option<(State, u64)>,
-    /// The rolled-back or withdrawn versions that it could have got, oldest first.
+    /// The rolled-back or withdrawn versions that it could have got, oldest first. The list has only the view's latest
+    /// rollbacks, and the oldest and the newest version that the boat may still run.
     pub rolled_back_stages: Vec<Version>,
     /// Those of them that its own report shows it to have left.
     #[serde(default)]
@@ -185,7 +186,7 @@ pub struct BoatView {
 }
 
 impl BoatView {
-    /// The rolled-back or withdrawn versions that it may still run.
+    /// Those of `rolled_back_stages` that it may still run. There is one if it may run any forbidden version.
     pub fn unreverted_from(&self) -> impl Iterator<Item = Version> {
         self.rolled_back_stages.iter().copied().filter(|it| self.has_left.binary_search(it).is_err())
     }
