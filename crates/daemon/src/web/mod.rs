@@ -55,13 +55,8 @@ fn serve(config: &Config, address: SocketAddr, is_shore: bool, access: &Access) 
     if let Some(Err(error)) = config.api.as_ref().filter(|_| is_shore).map(|api| web.open_https(api)) {
         tracing::error!(error = format!("{error:#}"), "running without the API");
     }
-    let Web { runtime, mut snapshots, .. } = web;
-    runtime.spawn_blocking(move || {
-        loop {
-            snapshots.refresh();
-            thread::sleep(timers::SNAPSHOT_INTERVAL);
-        }
-    });
+    let Web { runtime, snapshots, .. } = web;
+    runtime.spawn_blocking(move || snapshots.keep_fresh());
     thread::Builder::new()
         .name("web".into())
         .spawn(move || runtime.block_on(std::future::pending::<()>()))?;

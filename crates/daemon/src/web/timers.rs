@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How often the dashboard's and the metrics' snapshot is taken.
 pub(super) const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
+/// Snapshots go on for this long after a page's request, so that an open page never waits for one.
+pub(super) const SNAPSHOT_LINGER: Duration = Duration::from_secs(3);
 /// A station that takes longer than this to give its status counts as not answering.
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time for a handshake, and for each request's head.

@@ -50,7 +50,7 @@ pub fn short_paths() -> Router<Site> {
     responses((status = 200, description = "The overview, with a row for each boat.", body = Object))
 )]
 pub async fn fleet(_: Viewer, State(site): State<Site>, Query(on): Query<OnTrack>) -> impl IntoResponse {
-    site.latest.picture(on.track.unwrap_or_default()).map(|it| ([(CONTENT_TYPE, JSON)], it.whole))
+    site.latest.picture(on.track.unwrap_or_default()).await.map(|it| ([(CONTENT_TYPE, JSON)], it.whole))
 }
 
 /// What the dashboard draws, without the rows of boats. Role: view.
@@ -60,7 +60,10 @@ pub async fn fleet(_: Viewer, State(site): State<Site>, Query(on): Query<OnTrack
     responses((status = 200, description = "The overview.", body = Object))
 )]
 pub async fn overview(_: Viewer, State(site): State<Site>, Query(on): Query<OnTrack>) -> impl IntoResponse {
-    site.latest.picture(on.track.unwrap_or_default()).map(|it| ([(CONTENT_TYPE, JSON)], it.without_boats))
+    site.latest
+        .picture(on.track.unwrap_or_default())
+        .await
+        .map(|it| ([(CONTENT_TYPE, JSON)], it.without_boats))
 }
 
 /// Give the `order` of one of the overview's `offers`. Role: release.
@@ -80,5 +83,5 @@ pub async fn order(MayRelease(holder): MayRelease, Input(order): Input<Order>) -
     responses((status = 200, description = "OpenMetrics text.", body = String))
 )]
 pub async fn metrics(_: Scraper, State(site): State<Site>) -> impl IntoResponse {
-    site.latest.metrics().map(|text| ([(CONTENT_TYPE, OPEN_METRICS)], text))
+    site.latest.metrics().await.map(|text| ([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
