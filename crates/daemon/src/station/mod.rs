@@ -22,6 +22,7 @@ mod memory;
 mod operator;
 mod position;
 mod protocol_loop;
+mod questions;
 mod radios;
 mod server;
 mod sharing;

@@ -1,7 +1,10 @@
 //! What the protocol loop does for the operator. Anything that changes the fleet is confirmed only by the node,
 //! once it is synced.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use driftnet_control::{About, Reply, api::Access};
 use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
@@ -9,6 +12,7 @@ use driftnet_release::{Record, TrackName, Verified};
 use driftnet_shore::{Patience, Station};
 
 use super::{
+    questions::Questions,
     radios::Radios,
     server::{ReplySender, VerifiedCall, VerifiedRequest},
     sharing::Sharer,
@@ -19,7 +23,7 @@ pub struct Operator {
     access: Access,
     /// At most one for each of the server's threads, with the track to show in the reply, if it is to an order.
     waiting: BTreeMap<Ticket, (ReplySender, Option<TrackName>)>,
-    questions: Vec<Question>,
+    questions: Questions<Question>,
 }
 
 /// A request for the status, which waits for proof that the status is current.
@@ -32,7 +36,7 @@ struct Question {
 
 impl Operator {
     pub fn new(name: String, access: Access) -> Self {
-        Self { name, access, waiting: BTreeMap::new(), questions: Vec::new() }
+        Self { name, access, waiting: BTreeMap::new(), questions: Questions::new() }
     }
 
     /// Call at each turn of the loop, since another shore may have made or revoked a token.
@@ -56,9 +60,9 @@ impl Operator {
                 return answer
                     .send(Reply::About(About { is_fit_for_orders: node.is_fit_for_orders(now), ..about }));
             }
-            VerifiedRequest::Status(patience) => {
+            VerifiedRequest::Status { patience, is_poll } => {
                 node.begin_question(now);
-                return self.questions.push(Question { track, asked_at: now, patience, answer });
+                return self.questions.push(Question { track, asked_at: now, patience, answer }, is_poll);
             }
             VerifiedRequest::Records => return answer.send(records(ledgers, ledgers.records())),
             VerifiedRequest::Outline => return answer.send(records(ledgers, ledgers.outline())),
@@ -93,29 +97,44 @@ impl Operator {
         self.waiting.insert(ticket, (answer, to_show));
     }
 
-    /// Call at each turn of the loop.
-    pub fn answer_questions(&mut self, node: &mut Station, radios: &Radios, sharers: &[Sharer], now: Time) {
-        let due = self.questions.extract_if(.., |it| node.may_answer(now, it.asked_at, it.patience));
-        for Question { track, asked_at, answer, .. } in Vec::from_iter(due) {
-            // A rotation may have removed the track meanwhile.
-            answer.send(match node.ledgers().of(track) {
-                Err(unknown) => Reply::Refused(unknown.to_string()),
-                Ok(_) => {
-                    let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
-                    let traffic_by_radio = radios.traffic();
-                    let traffic = traffic_by_radio.iter().map(|it| it.traffic).sum();
-                    let sharing = sharers.iter().map(|sharer| sharer.status(now, node)).collect();
-                    Reply::Status {
-                        name: self.name.clone(),
-                        status,
-                        traffic,
-                        traffic_by_radio,
-                        sharing,
-                        fleet,
-                    }
-                }
-            });
+    /// Call at each turn of the loop. Answers one question at most, and returns when the next is due.
+    pub fn answer_a_question(
+        &mut self,
+        node: &mut Station,
+        radios: &Radios,
+        sharers: &[Sharer],
+        now: Time,
+    ) -> Time {
+        let may_answer = |node: &Station, it: &Question| node.may_answer(now, it.asked_at, it.patience);
+        self.questions.retain(|it| it.answer.is_awaited());
+        if let Some((question, is_poll)) = self.questions.take(now, |it| may_answer(node, it)) {
+            let began = Instant::now();
+            let reply = self.status(&question, node, radios, sharers, now);
+            if is_poll {
+                self.questions.rest(now + began.elapsed(), began.elapsed());
+            }
+            question.answer.send(reply);
         }
+        self.questions.deadline(|it| may_answer(node, it))
+    }
+
+    fn status(
+        &self,
+        &Question { track, asked_at, .. }: &Question,
+        node: &mut Station,
+        radios: &Radios,
+        sharers: &[Sharer],
+        now: Time,
+    ) -> Reply {
+        // A rotation may have removed the track meanwhile.
+        if let Err(unknown) = node.ledgers().of(track) {
+            return Reply::Refused(unknown.to_string());
+        }
+        let (status, fleet) = (node.status_of(track), node.answer(now, asked_at, track));
+        let traffic_by_radio = radios.traffic();
+        let traffic = traffic_by_radio.iter().map(|it| it.traffic).sum();
+        let sharing = sharers.iter().map(|sharer| sharer.status(now, node)).collect();
+        Reply::Status { name: self.name.clone(), status, traffic, traffic_by_radio, sharing, fleet }
     }
 
     pub fn confirm(

@@ -71,6 +71,7 @@ impl ProtocolLoop {
         self.node.handle_host_clocks(self.clock.now(), self.clock.of_host());
         self.upgrader.tell_of_returns(&self.node, &mut self.tracks);
         self.carry_out();
+        let mut question_at = Time::NEVER;
         while !self.node.may_end() {
             watchdog.feed();
             self.operator.share_tokens(&self.node);
@@ -81,7 +82,7 @@ impl ProtocolLoop {
                 begin.send(()).expect("its thread waits for this");
             }
             let due = self.sharers.iter().map(Sharer::deadline).fold(self.node.poll_timeout(), Time::min);
-            let timeout = self.clock.until(due).min(watchdog.time_left());
+            let timeout = self.clock.until(due.min(question_at)).min(watchdog.time_left());
             let ready = inbox.sleep(self.radios.sockets(), timeout)?;
             self.node.set_wall_clock(self.clock.now(), unix_s());
             self.node.handle_time_of_day(self.clock.now(), unix_micros());
@@ -101,7 +102,12 @@ impl ProtocolLoop {
                 self.node.handle_timeout(now);
                 self.carry_out();
             }
-            self.operator.answer_questions(&mut self.node, &self.radios, &self.sharers, self.clock.now());
+            question_at = self.operator.answer_a_question(
+                &mut self.node,
+                &self.radios,
+                &self.sharers,
+                self.clock.now(),
+            );
         }
         self.bookmark.into_iter().for_each(|keeper| keeper.finish(&self.node));
         self.tracks.finish();

@@ -38,6 +38,8 @@ pub const OVERDUE_STRAGGLER_POLL: Duration = Duration::from_secs(5);
 
 // The control socket.
 
+/// The longest wait between the answers to two polls. An answer that seems to take longer was held up by a busy computer.
+pub const LONGEST_REST_FROM_POLLS: Duration = Duration::from_millis(500);
 /// A command whose request stalls for this long is dropped, and a hold whose save does is said to be unsynced.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// An upload or a download may stall for longer, since it crosses a network or goes to a slow disk.

@@ -10,7 +10,7 @@ use std::{
     io,
     os::unix::net::{UnixListener, UnixStream},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         mpsc::{self, Receiver, RecvTimeoutError},
     },
     thread,
@@ -52,7 +52,11 @@ const NO_TOKENS: &str = "only shore has tokens, and it needs a moment after its 
 pub enum VerifiedRequest {
     /// The loop fills in the fields that only the node knows.
     About(About),
-    Status(Patience),
+    Status {
+        patience: Patience,
+        /// Whether it came by the API, and is in no hurry. A rollback's questions have no patience.
+        is_poll: bool,
+    },
     Records,
     /// Only the records in the [outline](driftnet_node::Ledgers::outline).
     Outline,
@@ -77,9 +81,14 @@ pub struct VerifiedCall {
 }
 
 /// Where the one reply to a call goes.
-pub struct ReplySender(mpsc::SyncSender<Reply>);
+pub struct ReplySender(mpsc::SyncSender<Reply>, Weak<()>);
 
 impl ReplySender {
+    /// False once the command has given up.
+    pub fn is_awaited(&self) -> bool {
+        self.1.strong_count() > 0
+    }
+
     pub fn send(self, reply: Reply) {
         // Never blocks, since there is room for the one reply.
         let _ = self.0.send(reply);
@@ -181,7 +190,10 @@ impl Server {
         let ask = |request| self.ask_about(track, stream, request);
         match call.request {
             Request::About => ask(VerifiedRequest::About(self.about.clone())),
-            Request::Status => ask(VerifiedRequest::Status(call.patience)),
+            Request::Status => {
+                let is_poll = matches!(call.who, Who::Token(_)) && !matches!(call.patience, Patience::None);
+                ask(VerifiedRequest::Status { patience: call.patience, is_poll })
+            }
             Request::Records => ask(VerifiedRequest::Records),
             Request::Outline => ask(VerifiedRequest::Outline),
             Request::Order(order) => ask(VerifiedRequest::Order(order, caller)),
@@ -230,8 +242,9 @@ impl Server {
     }
 
     fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
-        let (answer, reply) = mpsc::sync_channel(1);
-        self.post.send(Input::Operator(VerifiedCall { track, request, answer: ReplySender(answer) }));
+        let ((answer, reply), asker) = (mpsc::sync_channel(1), Arc::new(()));
+        let answer = ReplySender(answer, Arc::downgrade(&asker));
+        self.post.send(Input::Operator(VerifiedCall { track, request, answer }));
         match wait(stream, &reply)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
