@@ -33,6 +33,12 @@ only if it came after shore heard of the loss.
 **What is left.** Shore still gives the order again if no boat had kept its checkpoint, and either shore was catching up after a
 restore, or the order had a length and shore's clock stopped with it.
 
+## A lost order with the same number
+
+An image of shore can give its next order the number of one that it has lost. A boat that names that number then seemed to confirm the new order, if the checkpoint
+that showed the loss named a still higher number, or if the boat had reported before the image was taken. To give the order again would override a replacement's, as
+above. So shore only stops calling it confirmed, unless a boat had kept its checkpoint, and the operator's next order passes the number.
+
 ## An order keeps its number in the view
 
 The command of 0.3.0 waits for a report that names its order's number, and takes any higher number for a later order. Shore's own

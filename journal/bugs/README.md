@@ -624,7 +624,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A forked copy of `fleet/` overwrites the signer's memory, and a backup then follows the wrong branch | fixed | [531](../531-what-was-left-of-a-split.md) |
 | 26. Found since 0.3.0 | `hold 3s --wait` of 0.3.0 exits with 8 at a newer shore | fixed | [530](../530-which-of-two-holds-came-first.md) |
 | 26. Found since 0.3.0 | An old `fleet/` catches up but keeps its old roster. Left: nothing shows that if the only amendments are rotations | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |
-| 26. Found since 0.3.0 | A hold seems confirmed by a lost order of the same number. Left: the checkpoint names a still higher one | partly fixed | [checks](../checks.md#half-an-hour-against-each-change) |
+| 26. Found since 0.3.0 | A hold seems confirmed by a lost order of the same number | fixed | [530](../530-which-of-two-holds-came-first.md#a-lost-order-with-the-same-number) |
 | 26. Found since 0.3.0 | A local storm looks scattered, and recalls a good release | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A `health` that is always slow keeps every boat out of the comparisons | fixed | [checks](../checks.md#half-an-hour-against-each-change) |
 | 26. Found since 0.3.0 | A lone shore that no boat has answered exports as if it were current | fixed | [checks](../checks.md#half-an-hour-against-each-change) |

@@ -203,6 +203,24 @@ fn hear_of_a_lost_order(shore: &mut ShoreAlone, number: u32) {
     shore.wait(3);
 }
 
+/// An image of shore is put back. Its next order has the number of the first that it has lost, which the boat names.
+#[test]
+fn a_number_confirms_no_hold_once_shore_hears_that_lost_orders_have_passed_it() {
+    for had_reported in [false, true] {
+        let mut shore = ShoreAlone::new();
+        had_reported.then(|| shore.hear([1], |_| {}));
+        let number = give(&mut shore, hold(600));
+        obey(&mut shore, number);
+        assert!(shown(&shore).unwrap().confirmed);
+        hear_of_a_lost_order(&mut shore, number + 5);
+        obey(&mut shore, number);
+        assert!(!shown(&shore).unwrap().confirmed);
+        let next = give(&mut shore, hold(600));
+        obey(&mut shore, next);
+        assert!(next > number + 5 && shown(&shore).unwrap().confirmed);
+    }
+}
+
 /// No boat had confirmed the order when shore froze. Its replacement gave another a minute later.
 #[test]
 fn a_frozen_shore_gives_no_order_again_over_its_replacements() {

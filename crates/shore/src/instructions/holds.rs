@@ -79,7 +79,10 @@ impl Holds {
         let cx = track.cx;
         let (report, left_s) = (track.reports.report(boat), left_s(cx, standing));
         let is_due_again = is_in_charge && self.is_outnumbered(cx, track.name, boat, standing);
-        if is_due_again || !has_confirmed(track.reports, boat, standing) {
+        if is_due_again
+            || self.may_have_a_namesake(cx, standing)
+            || !has_confirmed(track.reports, boat, standing)
+        {
             // A restored shore may lack the order that a boat obeys, in place of one from its backup.
             let obeyed = report.and_then(|it| it.health.shore_hold).filter(|&it| is_credible(cx, it));
             let is_replaced = obeyed > Some(standing.number) && is_from_a_backup(cx, standing);

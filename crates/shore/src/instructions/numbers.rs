@@ -163,6 +163,13 @@ impl Holds {
         })
     }
 
+    /// Whether a lost order may have had this hold's number, so that a boat which names the number may mean that order. A boat
+    /// that had kept this log's checkpoint of the hold shows that the fleet knew of no other by then.
+    pub(super) fn may_have_a_namesake(&self, cx: &Context, standing: &StandingHold) -> bool {
+        let in_doubt = self.lost.witnessed.saturating_add(1)..=self.lost.number;
+        cx.stands_alone() && self.is_of_this_run(standing) && in_doubt.contains(&standing.number)
+    }
+
     fn came_first(&self, cx: &Context, other: Sighting, own: &StandingHold) -> bool {
         let number = own.first_number();
         let was_behind = number <= self.last_while_behind && !is_from_a_backup(cx, own);
