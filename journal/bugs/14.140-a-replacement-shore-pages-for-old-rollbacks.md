@@ -24,4 +24,4 @@ The same check found that a rollback still paged once the boats had forgotten it
 replaced shore is catching up, now counts as old too: `nor_for_one_whose_release_the_boats_have_forgotten`.
 
 A third check found the same silence if the newer version was for every boat with a label, or had been rolled back. Neither counts now (`or_is_for_every_boat_with_a_label`,
-`or_was_itself_rolled_back`). Shore's view has the labels of only the newest staged version, so an older one with labels still counts. That case has no test.
+`or_was_itself_rolled_back`). Shore's view had the labels of only the newest staged version, so an older one with labels still counted. It now lists them all (`even_if_a_still_newer_one_is_on_trial`).

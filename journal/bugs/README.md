@@ -410,7 +410,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A replacement shore pages for the rollbacks of forgotten releases | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 14. False all-clears | The fixed program calls itself 0.2.0 | fixed | [14.154](14.154-the-program-calls-itself-0.2.0.md) |
 | 14. False all-clears | A cloned boat is cleared by its twin | fixed | [421](../421-a-clone-stays-until-the-operator-ends-it.md) |
-| 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a label, or was rolled back | partly fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
+| 14. False all-clears | A replacement shore tells nobody of a rollback if a newer version has a label, or was rolled back | fixed | [14.140](14.140-a-replacement-shore-pages-for-old-rollbacks.md) |
 | 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | fixed | [15.1](15.1-a-cut-off-shore-hides-a-recall.md) |
 | 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | fixed | [15.2](15.2-an-old-pause-is-shown-as-live.md) |
 | 15. The dashboard | A cut-off shore offers orders that cannot work | fixed | [15.3](15.3-orders-that-cannot-work.md) |

@@ -45,11 +45,9 @@ fn of_a_rollback_from_elsewhere(rollback: &Entry, fleet: &FleetView) -> News {
         came_with_its_release.or(fleet.audit.iter().any(is_being_restored).then_some(true));
     let is_for_all = |it: &&Entry| matches!(it.action, AuditAction::Staged { percent: 100.0, .. });
     let on_trial = fleet.trial.iter().filter(|it| it.percent == 100.0).map(|it| it.version);
-    let has_no_labels =
-        |version| fleet.trial.as_ref().is_none_or(|it| it.version != version || it.labels.is_everyone());
     let is_live = |version| fleet.history.rollbacks.iter().all(|it| it.entry.version != version);
     let at_100 = fleet.audit.iter().filter(is_for_all).map(|it| it.version).chain(on_trial);
-    let mut for_all = at_100.filter(|&version| has_no_labels(version) && is_live(version));
+    let mut for_all = at_100.filter(|&version| !fleet.labelled.contains(&version) && is_live(version));
     match came_with_its_release {
         Some(true) if for_all.any(|version| version > rollback.version) => News::None,
         Some(true) | None

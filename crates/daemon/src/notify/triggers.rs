@@ -395,6 +395,7 @@ mod tests {
             boats,
             history: Default::default(),
             unlogged_rollbacks: Vec::new(),
+            labelled: Vec::new(),
             audit,
             displaced: Vec::new(),
         }

@@ -372,7 +372,7 @@ fn assert_a_replacement_shore_pages_after(orders: &[&str]) {
     harbour.ok("label brant --add gpu --fleet fleet");
     harbour.at_shore("import fleet/amendments");
     harbour.release(2);
-    harbour.publish(3);
+    (3..=4).for_each(|version| harbour.publish(version));
     harbour.at_shore(orders[0]);
     harbour.wait_running("brant", 3);
     orders[1..].iter().for_each(|order| _ = harbour.at_shore(order));
@@ -391,6 +391,14 @@ fn a_replacement_shore_pages_for_a_rollback_though_a_newer_version_has_a_canary(
 #[test]
 fn or_is_for_every_boat_with_a_label() {
     assert_a_replacement_shore_pages_after(&["stage 3 --percent 100 --only gpu"]);
+}
+
+#[test]
+fn even_if_a_still_newer_one_is_on_trial() {
+    assert_a_replacement_shore_pages_after(&[
+        "stage 3 --percent 100 --only gpu",
+        "stage 4 --percent 50 --pin brant",
+    ]);
 }
 
 #[test]

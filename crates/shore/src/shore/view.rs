@@ -103,6 +103,7 @@ impl Shore {
             gateways: gateways(cx),
             history,
             unlogged_rollbacks,
+            labelled: labelled(track),
             audit: cx.log.entries().iter().filter(|entry| entry.bears_on(track.name)).cloned().collect(),
             displaced: Vec::new(),
         }
@@ -144,6 +145,11 @@ fn unlogged_rollbacks(track: TrackFacts, cluster: Option<&Cluster>) -> Vec<Versi
     };
     let rolled_back = ledger.releases().into_iter().filter(|it| ledger.is_rolled_back(it));
     rolled_back.map(|it| it.version).filter(is_unlogged).collect()
+}
+
+fn labelled(TrackFacts { ledger, .. }: TrackFacts) -> Vec<Version> {
+    let live = ledger.live().filter(|it| ledger.stages(it).iter().any(|it| !it.selection().is_everyone()));
+    live.map(|it| it.version).collect()
 }
 
 /// The names of the boats that are connected to this shore by the backhaul.

@@ -55,6 +55,9 @@ pub struct FleetView {
     /// The versions whose signed rollbacks shore has, and of which `history` does not tell yet. Newest first.
     #[serde(default)]
     pub unlogged_rollbacks: Vec<Version>,
+    /// The live versions whose stages are only for boats with some labels.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub labelled: Vec<Version>,
     /// The latest entries that bear on the track, oldest first.
     pub audit: Vec<Entry>,
     /// Empty, except on the way to a command. See [`Self::with_stand_ins`].
