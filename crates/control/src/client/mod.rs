@@ -43,7 +43,11 @@ pub struct Client {
     track: TrackName,
     /// The tracks that have an `activate`.
     with_activate: Vec<TrackName>,
+    shortcut: Option<Arc<Shortcut>>,
 }
+
+/// Gives the reply to a request for a track's status, within a time limit.
+type Shortcut = dyn Fn(TrackName, Patience, Duration) -> Result<Reply> + Send + Sync;
 
 #[derive(Clone)]
 enum Way {
@@ -78,7 +82,14 @@ impl Client {
             patience: Patience::default(),
             track,
             with_activate: Vec::new(),
+            shortcut: None,
         }
+    }
+
+    /// For a thread of the daemon itself that keeps asking for the status. In a large fleet, to encode and decode one costs
+    /// several times as much as to make it.
+    pub fn with_shortcut(self, status: Arc<Shortcut>) -> Self {
+        Self { shortcut: Some(status), ..self }
     }
 
     /// For the web server, which asks with no more rights than its caller has.
@@ -116,9 +127,11 @@ impl Client {
     }
 
     pub fn status(&self) -> Result<StationStatus> {
-        let Reply::Status { name, status, traffic, traffic_by_radio, sharing, fleet } =
-            self.ask(Request::Status)?
-        else {
+        let reply = match &self.shortcut {
+            Some(status) => status(self.track, self.patience, self.timeout)?,
+            None => self.ask(Request::Status)?,
+        };
+        let Reply::Status { name, status, traffic, traffic_by_radio, sharing, fleet } = reply else {
             bail!(MISMATCH)
         };
         let is_controlled = status.controls_detector.unwrap_or(self.with_activate.contains(&self.track));

@@ -96,11 +96,11 @@ fn id_of(event: &str) -> String {
 /// A route with no queue is either new, and should not tell of the past, or has lost its queue, and must. Each route
 /// leaves a mark in the second place to tell the two apart. A blank second place proves nothing, so the past is told,
 /// unless this shore has no entries: the past that it then reads from the shared log was the other shores' to tell.
-pub fn start(config: &Config, charter: &[u8], contents: &Contents) -> io::Result<()> {
+pub fn start(config: &Config, shore: &Client, charter: &[u8], contents: &Contents) -> io::Result<()> {
     let may_have_lost_marks = contents.second_is_blank && !contents.notes.is_empty();
     for route in Route::all(config) {
         let keeper = Keeper::start(format!("notify-{}.json", route.name), Replicas::of(config), charter)?;
-        let (shore, started_s) = (Client::new(config), unix_s());
+        let (shore, started_s) = (shore.clone(), unix_s());
         let (second, charter) = (Replica::at(&config.second), charter.to_vec());
         let run = move || {
             let mark = format!("notify-{}", route.name);

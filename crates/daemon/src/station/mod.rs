@@ -174,7 +174,7 @@ fn start(
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
-        notify::start(config, &charter, &contents)?;
+        notify::start(config, &server::own_client(config, post.clone()), &charter, &contents)?;
         end_if_replaced(config.data.clone())?;
     } else {
         anchor::complete(config, &contents)?;

@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_control::{
-    About, Reply, Request, Unanswered, Who,
+    About, Client, Reply, Request, Unanswered, Who,
     api::Access,
     history,
     operations::{NOT_SHORE, backup},
@@ -242,14 +242,28 @@ impl Server {
     }
 
     fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
-        let ((answer, reply), asker) = (mpsc::sync_channel(1), Arc::new(()));
-        let answer = ReplySender(answer, Arc::downgrade(&asker));
-        self.post.send(Input::Operator(VerifiedCall { track, request, answer }));
+        let (reply, _asker) = post_call(&self.post, track, request);
         match wait(stream, &reply)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
         }
     }
+}
+
+/// A client that asks the protocol loop for its status directly, and not by the socket.
+pub fn own_client(config: &Config, post: Post) -> Client {
+    Client::new(config).with_shortcut(Arc::new(move |track, patience, timeout| {
+        let (reply, _asker) = post_call(&post, track, VerifiedRequest::Status { patience, is_poll: false });
+        Ok(reply.recv_timeout(timeout)?)
+    }))
+}
+
+/// The reply counts as awaited for as long as the `Arc` is kept.
+fn post_call(post: &Post, track: TrackName, request: VerifiedRequest) -> (Receiver<Reply>, Arc<()>) {
+    let ((answer, reply), asker) = (mpsc::sync_channel(1), Arc::new(()));
+    let answer = ReplySender(answer, Arc::downgrade(&asker));
+    post.send(Input::Operator(VerifiedCall { track, request, answer }));
+    (reply, asker)
 }
 
 fn wait<T>(command: &UnixStream, answer: &Receiver<T>) -> Result<T> {
