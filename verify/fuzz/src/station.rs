@@ -70,6 +70,7 @@ impl Station {
             has_run: true,
             is_inherited: false,
             only_relays: false,
+            highest_start: None,
             service: None,
             short_starts: 0,
             is_planned_start: false,
