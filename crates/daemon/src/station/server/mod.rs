@@ -204,7 +204,10 @@ impl Server {
             Request::Tokens => self.access.tokens().map(Reply::Tokens).context(NO_TOKENS),
             Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
             Request::History(question) => {
-                let Reply::Status { fleet: Some(fleet), .. } = ask(VerifiedRequest::Status(Patience::None))?
+                let Reply::Status { fleet: Some(fleet), .. } = ask(VerifiedRequest::Status {
+                    patience: Patience::None,
+                    is_poll: matches!(call.who, Who::Token(_)),
+                })?
                 else {
                     bail!(NOT_SHORE)
                 };
