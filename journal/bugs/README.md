@@ -664,7 +664,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Other traffic in frames of 1,400 bytes loses 12 to 14 points to a delivery, where frames of 200 lose 3 | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
-| 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
+| 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | fixed | [650](../650-an-order-about-the-air.md#the-forecast) |
 | 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |

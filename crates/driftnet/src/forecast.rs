@@ -3,11 +3,14 @@
 use std::{fmt, time::Duration};
 
 use bytesize::ByteSize;
-use driftnet_control::status::words::range;
+use driftnet_control::status::{air_order::in_force, words::range};
 use driftnet_host::warn;
 use driftnet_node::Radio;
-use driftnet_release::{Delta, Version};
-use driftnet_shore::forecast::{Estimate, PastDelivery, Range, before_publishing};
+use driftnet_release::{Allowance, Delta, Version};
+use driftnet_shore::{
+    AirOrderView,
+    forecast::{Estimate, PastDelivery, Range, before_publishing},
+};
 use serde::Serialize;
 
 /// The time in which a release is promised to arrive.
@@ -32,6 +35,9 @@ pub struct Forecast {
     from_history: bool,
     /// The share of the air that other traffic leaves.
     air_left: f64,
+    /// The operator's order about the air, and its seconds left.
+    #[serde(skip)]
+    order: Option<(Allowance, u32)>,
     #[serde(skip)]
     may_be_late: bool,
 }
@@ -57,8 +63,14 @@ impl Forecast {
             delivery_range: range,
             from_history: is_from_history,
             air_left,
+            order: None,
             may_be_late,
         }
+    }
+
+    /// The radio already allows for a cap or all the air, as if that lasted. A pause is not in the figures.
+    pub fn under(self, order: Option<&AirOrderView>) -> Self {
+        Self { order: order.filter(|it| it.left_s > 0).map(|it| (it.allowance, it.left_s)), ..self }
     }
 
     pub fn warn_if_slow(&self) {
@@ -82,6 +94,11 @@ impl fmt::Display for Forecast {
                 "It gets {:.0}% of the air, to leave room for other traffic.",
                 self.air_left * 100.0
             )?;
+        }
+        if let Some((allowance, left_s)) = self.order {
+            let counted =
+                if allowance == Allowance::Paused { "counts from then" } else { "takes that to last" };
+            writeln!(f, "{} The forecast {counted}.", in_force(allowance, left_s))?;
         }
         let time = range(delivery_range);
         if self.from_history {

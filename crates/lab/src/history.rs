@@ -6,6 +6,7 @@ use std::{
     ops::Not,
 };
 
+use driftnet_release::Allowance;
 use driftnet_release::TrackName;
 use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,10 @@ pub enum Happening {
         via: String,
     },
     /// A hold has been ordered for this boat, which has yet to hear of it.
+    OrderDeliveries {
+        allowance: Allowance,
+        time: Span,
+    },
     Hold {
         #[serde(rename = "for")]
         time: Span,
@@ -202,6 +207,10 @@ pub enum Happening {
         version: Version,
     },
     HeardHold {
+        seconds: u32,
+    },
+    Deliveries {
+        allowance: Allowance,
         seconds: u32,
     },
     HeardLogRequest,

@@ -37,6 +37,7 @@ fn node_happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
         Event::HeardAmendment { number } => Happening::HeardAmendment { number },
         Event::HeardHold { seconds } => Happening::HeardHold { seconds },
+        Event::Deliveries { allowance, seconds } => Happening::Deliveries { allowance, seconds },
         Event::HeardLogRequest => Happening::HeardLogRequest,
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },

@@ -139,6 +139,13 @@ fn and_only_the_later_mixed_seeds_draw_other_traffic() {
     assert!(count(swarm::MIXED) == 0 && count(swarm::MIXED_IN_TRAFFIC) >= 8);
 }
 
+#[test]
+fn under_orders_about_the_air() {
+    let seeds = swarm::AIR_ORDERS.start..swarm::AIR_ORDERS.start + 30;
+    assert!(swarm::drawn(seeds.clone()).unwrap().count("events", "deliveries") >= 25);
+    play(seeds);
+}
+
 /// See journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {

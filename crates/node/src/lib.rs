@@ -12,7 +12,7 @@
 //! - `install`: building, activating and reverting versions, and the slow search for corruption.
 //! - `sync`: how neighbours come to hold the same records.
 //! - `routing`, `reports`: how a report gets to shore, and what a boat says in it.
-//! - `instructions`: holds and requests for logs, which come from shore.
+//! - `instructions`: holds, requests for logs and orders about the air, which come from shore.
 //! - `journal`: what a boat notes of its loads and stops, for shore's history.
 //! - `track`: one line of versions, from its builds to its health reports.
 //! - `node`: all of these, wired together.
@@ -49,6 +49,7 @@ pub use driftnet_base::{
 };
 pub use driftnet_transfer as transfer;
 pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
+pub use instructions::AirOrderStatus;
 pub use journal::HostClocks;
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};
 pub use node::{Node, RadioSetup, RadioStatus, ReleaseStatus, Settings, Status};

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, path::PathBuf};
 use bytes::Bytes;
 use driftnet_base::RadioNumber;
 pub use driftnet_release::Hook;
-use driftnet_release::{BoatId, Record, Stage, TrackName, Verified, Version};
+use driftnet_release::{Allowance, BoatId, Record, Stage, TrackName, Verified, Version};
 use driftnet_store::{ChunkRef, Job, JobError};
 use serde::{Deserialize, Serialize};
 
@@ -271,6 +271,11 @@ pub enum Event {
     },
     /// Shore has ordered a hold, of which this much is left. Zero ends one.
     HeardHold {
+        seconds: u32,
+    },
+    /// An order about the air binds the station from now on, for so many seconds. `Usual` says that none does any more.
+    Deliveries {
+        allowance: Allowance,
         seconds: u32,
     },
     /// The driver is to call [`Node::send_log`](crate::Node::send_log).

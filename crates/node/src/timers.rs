@@ -67,3 +67,13 @@ pub const MAX_HOLD_SAVE_INTERVAL: Duration = seconds(600);
 pub const HOLD_SAVE_RETRY: Duration = seconds(30);
 /// How long a boat holds itself if no copy of shore's hold is sound. That is two of the slowest routine reports.
 pub const UNREADABLE_HOLD: Duration = seconds(600);
+
+// The order about the air.
+
+/// The bounds of Trickle's interval. The longest is about how long a boat that has just come into range goes without the order.
+pub(crate) const MIN_ORDER_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const MAX_ORDER_INTERVAL: Duration = seconds(16);
+/// A station tells an edition for this long after it has heard it, even if that ends the order.
+pub(crate) const ORDER_IS_NEWS: Duration = seconds(60);
+/// While an order binds a station, it tells that at least this often, however many of its neighbours do.
+pub(crate) const LONGEST_ORDER_SILENCE: Duration = seconds(300);

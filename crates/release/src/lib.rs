@@ -3,6 +3,7 @@
 //! Trust is a type here. Bytes from the air or the disk become a [`Verified`] value only by passing a
 //! signature or hash check in this crate, and the store and the sender accept nothing else.
 
+mod air_order;
 mod amendment;
 mod bounded;
 mod branch;
@@ -49,6 +50,7 @@ mod verify;
 mod voucher;
 mod warrant;
 
+pub use air_order::{AirOrder, Allowance, Obedience};
 pub use amendment::{Amendment, Change, Keys};
 pub use branch::Branch;
 pub use checkpoint::{Checkpoint, Echo, EntryMark};

@@ -8,8 +8,8 @@ use driftnet_verdict::{Measurements, Runs};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Diagnosis, Licence, MaySwitch, Public, Roster, Secret, Stamp, TrackName, Trust, Verified,
-    VerifyError, Version,
+    BoatId, Diagnosis, Licence, MaySwitch, Obedience, Public, Roster, Secret, Stamp, TrackName, Trust,
+    Verified, VerifyError, Version,
     reach::{self, RadioReach},
     role,
     signed::{self, Statement, Tracked, kind},
@@ -108,6 +108,9 @@ pub struct Health {
     pub may_switch: MaySwitch,
     /// The number of the last [`Hold`](crate::Hold) from shore that it has saved and obeyed.
     pub shore_hold: Option<u32>,
+    /// It travels in the report's `neighbours`.
+    #[serde(skip)]
+    pub air_order: Obedience,
     pub stepped_back: Option<SteppedBack>,
     pub measurements: Measurements,
 }
@@ -228,6 +231,7 @@ impl Report {
         report.health.last_ran = self.state.running.and(self.health.bound_for).or(self.health.last_ran);
         report.health.is_held |= self.health.may_switch.is_waiting();
         report.neighbours.extend(self.health.may_switch.as_neighbours());
+        report.neighbours.extend(self.health.air_order.as_neighbours());
         report.neighbours.extend(reach::as_neighbour(&self.radios));
         let size =
             signed::size(&report) + if self.track.is_default() { 0 } else { 1 + self.track.as_str().len() };
@@ -247,6 +251,7 @@ impl Report {
         let (track, mut report) = Self::peek_on(bytes)?;
         report.health.bound_for = report.health.last_ran.take_if(|_| report.state.running.is_some());
         report.radios = reach::take_from(&mut report.neighbours);
+        report.health.air_order = Obedience::take_from(&mut report.neighbours);
         report.health.may_switch = MaySwitch::take_from(&mut report.neighbours);
         report.health.is_held &= !report.health.may_switch.is_waiting();
         report.health.measurements.check().map_err(VerifyError::Invalid)?;

@@ -83,6 +83,7 @@ pub(crate) mod kind {
     pub const UNIQUE_CHARTER: u8 = 70;
     pub const CROSSING: u8 = 71;
     pub const SPLIT_REPORT: u8 = 72;
+    pub const AIR_ORDER: u8 = 80;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -1,4 +1,4 @@
-//! Counts how much of each hold and holdback has passed, on shore's own monotonic clock. No wall clock takes part.
+//! Counts how much of each hold, holdback and order about the air has passed, on shore's own monotonic clock. No wall clock takes part.
 //!
 //! Invariant: a count is never more than the time that has truly passed since the order. A countdown begins when this
 //! shore first sees its order, and stands still while shore is down. So any count, from the disk or from another shore,
@@ -18,11 +18,13 @@ use crate::timers::{COUNTDOWN_SAVE_INTERVAL, SPENT_COUNTDOWN_SAVE_INTERVAL};
 pub(crate) enum Wait {
     Hold { number: u32, since: u32, length_s: u32 },
     Holdback { release: ReleaseId, signed_at: u32, length_s: u32 },
+    Air { number: u32, length_s: u32 },
 }
 
 impl Wait {
     fn length_s(self) -> u32 {
-        let (Self::Hold { length_s, .. } | Self::Holdback { length_s, .. }) = self;
+        let (Self::Hold { length_s, .. } | Self::Holdback { length_s, .. } | Self::Air { length_s, .. }) =
+            self;
         length_s
     }
 }

@@ -15,6 +15,7 @@
 //! | `tracks` | Each track's reports, verdicts, troubles and delivery, in one map. |
 //! | `alerts` | What needs the operator. |
 //! | `rollout` | Draws stages, judges them, and finds the step that a verdict calls for. |
+//! | `air_orders` | The orders that pause deliveries, cap them or give them all the air. |
 //! | `instructions` | Holds and requests for logs, which the lists carry. |
 //! | `history` | Has the boats' journals filed, and answers them. |
 //! | `proof` | Whether shore has shown that it lacks nothing that was confirmed. |
@@ -35,6 +36,7 @@
 //! | `findings` | Verdicts and alerts, as they are stored. |
 //! | `timers` | Every timeout and interval. |
 
+mod air_orders;
 mod alerts;
 pub mod backhaul;
 mod cluster;
@@ -71,7 +73,10 @@ pub use self::{
         Verdict, WithoutFallback,
     },
     keys::{Credentials, Membership, SigningRequest},
-    log::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack, History, PastRollback, Token},
+    log::{
+        AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack, History, OrderedAir, PastRollback,
+        Token,
+    },
     orders::{
         Addressees, Caller, Course, HeldShare, HoldBack, Named, Order, Pick, Picks, Plan, Refusal, Role,
         Rollout, Shown, Staging, TokenHash, Watch, rollback,
@@ -81,5 +86,8 @@ pub use self::{
     shore::Shore,
     station::Station,
     timers::WITNESS_TIMEOUT,
-    view::{BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, ShoreView, TrialView},
+    view::{
+        AirOrderView, BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, ShoreView,
+        TrialView,
+    },
 };

@@ -54,6 +54,8 @@ pub(crate) const GOT_LOGS_INTERVAL: Duration = seconds(60);
 pub(crate) const COUNTDOWN_SAVE_INTERVAL: Duration = seconds(10);
 /// The same once all are over, when the counts only say how long ago that was.
 pub(crate) const SPENT_COUNTDOWN_SAVE_INTERVAL: Duration = seconds(600);
+/// How often shore signs a new edition of an order about the air. A boat can miss four before its lease of all the air lapses.
+pub(crate) const AIR_ORDER_RENEWAL: Duration = seconds(120);
 
 // Rollouts.
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_base::Time;
-use driftnet_node::{Ledgers, Radio};
+use driftnet_node::{Ledgers, Radio, RadioNumber};
 use driftnet_release::{BoatId, Part, Stamp, TrackName};
 
 use crate::{
@@ -125,12 +125,15 @@ impl Track {
         self.tracker.as_ref().map(|tracker| &tracker.delivery)
     }
 
-    /// `None` if shore has only one radio, and yields none of it.
+    /// `None` if shore has only one radio, and deliveries get all that its config allows.
     pub fn radios_as_one(&self, cx: &Context) -> Option<Radio> {
-        let left = |(number, radio)| (number, cx.node.yielding(number).leaves(radio));
-        let mut own = Vec::from_iter(cx.node.radios().map(left));
+        let radio = self.as_one(cx, cx.node.radios_as_limited().collect());
+        Some(radio).filter(|&it| it != cx.node.radio() || cx.node.radios().count() > 1)
+    }
+
+    fn as_one(&self, cx: &Context, mut own: Vec<(RadioNumber, Radio)>) -> Radio {
         if let [(_, only)] = own[..] {
-            return Some(only).filter(|&only| only != cx.node.radio());
+            return only;
         }
         // A shore that hears nobody at all reaches the fleet by its gateways.
         if own.iter().any(|&(number, _)| cx.node.has_neighbours_on(number)) {
@@ -138,7 +141,7 @@ impl Track {
         }
         let boats = self.facts(cx).roster().boats;
         let reported = boats.iter().filter_map(|boat| Some(&self.reports.report(boat.id)?.radios[..]));
-        Some(radios::as_one(&own, reported))
+        radios::as_one(&own, reported)
     }
 
     /// Follows that delivery. Returns how long it took, for later forecasts to go by.
@@ -156,10 +159,14 @@ impl Track {
         });
         let is_logged = track.state.releases.of(version).is_some_and(|facts| facts.is_delivered);
         let (past, radio) = (&track.state.deliveries, self.radios_as_one(cx).unwrap_or(cx.node.radio()));
+        let speed = radios::speed_of(radio, self.as_one(cx, cx.node.radios().collect()));
         let tracker = self.tracker.get_or_insert_with(|| match is_logged {
             true => Tracker::of_finished(version, now),
-            false => Tracker::new(version, now, forecast::by_history(radio, past, delta.len)),
+            false => {
+                Tracker::new(version, now, forecast::by_history(radio, past, delta.len).map(|it| it * speed))
+            }
         });
+        tracker.note_speed(now, speed, cx.node.is_paused());
         let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), radio, delta);
         // The entry is written when nine boats in ten hold it, and the forecast goes on for the rest.
         let timing = timing.filter(|_| !is_logged)?;

@@ -34,6 +34,8 @@ pub struct ServiceRecord {
     pub tracks: BTreeMap<TrackName, Service>,
     /// Shore's latest hold on every track, in the node's own format.
     pub hold: Option<Bytes>,
+    /// The operator's latest order about the air, in the node's own format.
+    pub air_order: Option<Bytes>,
 }
 
 /// What a boat has done on one track.
@@ -48,7 +50,7 @@ pub struct Service {
 
 impl ServiceRecord {
     pub fn new(fleet: FleetId, owner: Identity) -> Self {
-        Self { fleet: fleet.0, owner, serial: 0, tracks: BTreeMap::new(), hold: None }
+        Self { fleet: fleet.0, owner, serial: 0, tracks: BTreeMap::new(), hold: None, air_order: None }
     }
 
     pub fn has_the_owner_of(&self, other: &Self) -> bool {

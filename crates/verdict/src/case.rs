@@ -17,6 +17,8 @@ pub struct Case<'a> {
     /// When shore last heard a delta moving while no boat was known to have tried the release. Reports wait for a
     /// download, so silence until then is no sign of trouble.
     pub in_transit_until: Clock,
+    /// When the operator last had deliveries paused. A boat that lacks the release is not late until long after that.
+    pub paused_until: Clock,
     /// Every stage of the release, in any order.
     pub stages: &'a [Stage<'a>],
     /// The stages of newer releases: of the live ones, and of those that are rolled back.

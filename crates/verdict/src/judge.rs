@@ -344,8 +344,12 @@ impl<'a> Judge<'a, '_> {
             return 0;
         }
         let since_signed_s = self.since_signed_s();
+        let Case { now, paused_until, .. } = *self.scene.case;
         let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
             Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
+            _ if boat.runs == Runs::Older && paused_until > self.scene.plan.signed_at => {
+                now.since(paused_until).min(since_signed_s).saturating_sub(AWAY_AFTER_S)
+            }
             Some(_) if boat.runs == Runs::Older => since_signed_s.saturating_sub(AWAY_AFTER_S),
             _ => self.since_arrival_s(),
         };

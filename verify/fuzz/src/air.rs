@@ -21,7 +21,7 @@ use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, 
 
 use crate::{
     FLEET, boat_key, joined, parts,
-    statements::{checkpoint, echo, missing_list, question, report, signed, unsigned},
+    statements::{air_order, checkpoint, echo, missing_list, question, report, signed, unsigned},
     station::{LICENCE, MOVING, Station},
 };
 
@@ -66,6 +66,7 @@ fn with_signatures(mut message: Message) -> Message {
             *statement = signed(statement)
         }
         Message::Checkpoint(statement) => *statement = signed(statement),
+        Message::AirOrder(passed) => passed.signed = signed(&passed.signed),
         Message::RollCall(call) => call.echoes.iter_mut().for_each(|echo| *echo = signed(echo)),
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
         Message::Reports(batch) => {
@@ -129,6 +130,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::Checkpoint(unsigned(&checkpoint())),
         Message::RollCall(RollCall { challenge: 1, wanted: 3, round: 1, hops: 1, echoes: vec![unsigned(&echo())] }),
+        Message::AirOrder(driftnet_node::wire::PassedOrder { signed: unsigned(&air_order()), lease_s: 600 }),
         Message::Challenge(1),
         Message::Testimony(unsigned(
             &Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }

@@ -43,6 +43,7 @@ pub fn run(input: &[u8]) {
     }
     let _ = Question::verify(&statement, ledger.trust());
     let _ = Checkpoint::verify(&statement, ledger.trust());
+    let _ = AirOrder::verify(&statement, ledger.trust());
     let _ = Echo::verify(&statement, ledger.trust());
     let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
     let _ = crosses_by(&statement);
@@ -130,6 +131,10 @@ pub(crate) fn missing_list() -> Bytes {
 pub(crate) fn checkpoint() -> Bytes {
     let last_entry = Some(EntryMark { serial: 1, ..EntryMark::default() });
     Checkpoint { number: 1, last_entry, ..Checkpoint::default() }.sign(&FLEET.rollout_key, &FLEET.trust)
+}
+
+pub(crate) fn air_order() -> Bytes {
+    AirOrder { number: 1, allowance: Allowance::Capped(30), left_s: 60 }.sign(&FLEET.rollout_key, &FLEET.trust)
 }
 
 pub(crate) fn echo() -> Bytes {

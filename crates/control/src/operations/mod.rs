@@ -1,6 +1,7 @@
 //! What both a command and a route of the API do. Nothing here reads arguments or prints a result.
 
 pub mod backup;
+pub mod deliveries;
 pub mod export;
 pub mod logs;
 pub mod options;

@@ -15,7 +15,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use driftnet_host::{config::Config, file_list::Lines, identity};
 use driftnet_node::{Ledgers, Radio, Retention, Status, Unconfirmed};
-use driftnet_release::{BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, Version, role};
+use driftnet_release::{Allowance, BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, Version, role};
 use driftnet_shore::{BoatLog, FleetView, Order, Patience, Role, Token};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,7 @@ impl Request {
             Self::Submit | Self::Delta(_) | Self::Model(_) | Self::FileList(_) | Self::Doubt(_) => {
                 Some(Role::Release)
             }
+            Self::Order(Order::Air { allowance: Allowance::All, .. }) => Some(Role::Admin),
             Self::Order(
                 Order::Stage(_)
                 | Order::Begin(..)
@@ -91,6 +92,7 @@ impl Request {
                 | Order::Abort(_)
                 | Order::Retry(..)
                 | Order::Hold { .. }
+                | Order::Air { .. }
                 | Order::Logs(_),
             ) => Some(Role::Release),
             // A boat's commands may print anything, so its log is more than a viewer should see.

@@ -1,6 +1,6 @@
 //! How far the newest release has come, in words.
 
-use driftnet_release::Version;
+use driftnet_release::{Allowance, Version};
 use driftnet_shore::Delivery;
 use serde::Serialize;
 
@@ -27,6 +27,10 @@ impl Arrival {
         let (brief, forecast) = match lacking {
             0 if away == 0 => ("Delivered".into(), None),
             0 => (format!("{away} out of contact"), None),
+            _ if facts.fleet.air_order.as_ref().is_some_and(|it| it.allowance == Allowance::Paused) => (
+                "Paused".into(),
+                Some(format!("Boats that wait for version {version} until the pause ends: {lacking}.")),
+            ),
             _ => {
                 let (brief, sentence) = time_left(version, delivery, stuck);
                 (brief, Some(sentence))

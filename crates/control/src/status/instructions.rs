@@ -1,4 +1,4 @@
-//! What `status` says of shore's holds, and of the logs that it awaits.
+//! What `status` says of shore's holds, of the logs that it awaits, and of its order about the air.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +21,8 @@ pub fn lines(fleet: &FleetView) -> Vec<String> {
     for boat in &fleet.boats {
         of_boat(boat).for_each(|text| groups.entry(text).or_default().push(boat.name.as_str()));
     }
-    groups
+    let groups = groups
         .into_iter()
-        .map(|(text, boats)| words::sentence(&format!("{text}: {}", words::names(boats.into_iter()))))
-        .collect()
+        .map(|(text, boats)| words::sentence(&format!("{text}: {}", words::names(boats.into_iter()))));
+    fleet.air_order.iter().flat_map(super::air_order::lines).chain(groups).collect()
 }

@@ -1,5 +1,6 @@
 //! A station's status. At shore, [`Overview`] says what the fleet's state means, and everything else lays that out.
 
+pub mod air_order;
 mod arrival;
 mod boats;
 pub mod diagnosis;
@@ -118,6 +119,9 @@ impl fmt::Display for StationStatus {
             writeln!(f, "Activation is held for another {} s.", status.held_for_s)?;
         }
         moment::aboard(status.may_switch).iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        if let Some(order) = status.air_order.filter(|_| self.fleet.is_none()) {
+            writeln!(f, "{}", air_order::in_force(order.allowance, order.left_s))?;
+        }
         if let Some(error) = &status.second_place_error {
             writeln!(f, "Its second place cannot be used: {error}.")?;
         }

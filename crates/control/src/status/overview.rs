@@ -29,7 +29,7 @@ pub struct Overview<'a> {
     pub shores: Vec<String>,
     /// A line for each radio, if any boat has several.
     pub radios: Vec<String>,
-    /// Sentences on shore's holds, the logs that it awaits, and the boats that wait for a safe moment.
+    /// Sentences on shore's order about the air, its holds, the logs that it awaits, and the boats that wait for a safe moment.
     pub instructions: Vec<String>,
     /// The newest rollback, until the fleet is sent on to a newer version.
     pub recall: Option<Recall>,

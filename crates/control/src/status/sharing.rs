@@ -1,7 +1,7 @@
 //! What else a station's channel carries, and what making room for that costs.
 
 use driftnet_node::{RadioNumber, YieldStatus};
-use driftnet_release::BoatId;
+use driftnet_release::{Allowance, BoatId};
 
 use super::StationStatus;
 pub use crate::requests::sharing::{GateState, LoadSource, Sharing};
@@ -38,6 +38,12 @@ impl Sharing {
 
     pub fn yielding_words(&self, station: &StationStatus) -> Option<String> {
         let YieldStatus { own_load, load, share, witness, is_relayed, .. } = self.yielding;
+        if witness.is_some() && station.status.air_order.is_some_and(|it| it.allowance == Allowance::All) {
+            return Some(format!(
+                "By order, it leaves no room for other traffic of {:.1}% of the air.",
+                load * 100.0
+            ));
+        }
         Some(format!(
             "It yields to {}other traffic of {:.1}% of the air, on the word of {}, and has {:.1}% in range. \
              Deliveries get {:.0}% of the air, and take about {:.1} times as long.",

@@ -127,6 +127,7 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Held { whom, hold, .. } => {
             format!("put {whom} on hold for {}", span(hold.length_s.into()))
         }
+        AuditAction::OrderedAir(order) => super::air_order::entry(order),
         AuditAction::AskedForLogs { whom, .. } => format!("asked for the log of {whom}"),
         AuditAction::GotLogs { boats: senders, .. } => format!("got the log of {}", boats(senders.len())),
         AuditAction::Published { by } => format!("published by {}", author(by)),

@@ -392,6 +392,7 @@ mod tests {
             trial: None,
             delivery: None,
             radios_as_one: None,
+            air_order: None,
             boats,
             history: Default::default(),
             unlogged_rollbacks: Vec::new(),

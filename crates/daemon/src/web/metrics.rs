@@ -12,6 +12,7 @@ use driftnet_control::{
     },
 };
 use driftnet_node::{RadioStatus, ReleaseStatus, Status, Stop};
+use driftnet_release::Allowance;
 use driftnet_release::{Diagnosis, DiskTrouble};
 use driftnet_shore::{Alert, FleetView};
 
@@ -31,6 +32,7 @@ pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
             radio(out, traffic);
             each_radio(out, &status.radios, traffic_by_radio);
             sharing.iter().for_each(|sharing| other_traffic(out, sharing));
+            air_order(out, status, fleet.as_ref());
             fleet.iter().for_each(|fleet| shores(out, fleet));
             fleet.iter().for_each(|fleet| fleets_radios(out, fleet));
         }
@@ -149,6 +151,20 @@ fn fleets_radios(out: &mut Metrics, fleet: &FleetView) {
         "radio",
         each(|it| it.alone.len()),
     );
+}
+
+fn air_order(out: &mut Metrics, status: &Status, fleet: Option<&FleetView>) {
+    let ordered = status.air_order.map(|it| match it.allowance {
+        Allowance::Paused => ("pause".into(), it.left_s.into()),
+        Allowance::Capped(percent) => (format!("cap-{percent}"), it.left_s.into()),
+        Allowance::All | Allowance::Usual => ("all-air".into(), u64::from(it.left_s)),
+    });
+    out.gauges("air_order_seconds", "The time left of the order about deliveries, if any", "order", ordered);
+    let order = fleet.and_then(|it| it.air_order.as_ref());
+    let groups =
+        order.map(|it| [("unconfirmed", &it.unconfirmed), ("unable", &it.unable), ("ended", &it.ended)]);
+    let counts = groups.into_iter().flatten().map(|(why, boats)| (why, boats.len() as u64));
+    out.gauges("air_order_boats", "Boats that may not obey the order about deliveries", "why", counts);
 }
 
 fn other_traffic(out: &mut Metrics, Sharing { radio, yielding, gate, .. }: &Sharing) {

@@ -1,7 +1,11 @@
 //! What the page is sent: the overview that `driftnet status` prints, with the rows and curves that the page draws.
 
 use bytes::Bytes;
-use driftnet_control::status::{Boat, Overview, TrackSummary, words};
+use driftnet_control::status::{
+    Boat, Overview, TrackSummary,
+    air_order::{self, AirOffer},
+    words,
+};
 use driftnet_node::{Coordinates, ReleaseStatus, Status};
 use driftnet_release::{TrackName, Version, escape_bidi};
 use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
@@ -19,6 +23,7 @@ struct Picture<'a> {
     /// Shore's own position.
     position: Option<Coordinates>,
     delivery: &'a Option<Delivery>,
+    air_offers: Vec<AirOffer>,
     /// The audit log, newest first.
     audit: Vec<Line>,
     // The page does not draw the rest. It lets a reader check the page against the state that it was made from.
@@ -58,6 +63,7 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &
         boats: Some(&overview.boats),
         position: status.position,
         delivery: &fleet.delivery,
+        air_offers: air_order::offers(),
         audit: fleet.audit.iter().rev().map(|entry| Line::new(entry, &status.releases)).collect(),
         recovered: fleet.recovered,
         releases: &status.releases,

@@ -8,6 +8,7 @@ mod carry;
 mod certify;
 mod client_args;
 mod clutter;
+mod deliveries;
 mod enrol;
 mod evidence;
 mod export;
@@ -128,6 +129,9 @@ enum Command {
     ResolveClone(resolve_clone::ResolveClone),
     /// Keep this boat, or from shore any boats, on the model that it runs for a while. A rollback overrides it
     Hold(hold::Hold),
+    /// From shore, pause deliveries for a while, cap them or give them all the air
+    #[command(subcommand)]
+    Deliveries(deliveries::Deliveries),
     /// From shore, fetch the end of boats' logs, with the output of their detectors' commands
     Logs(logs::Logs),
     /// From shore, show which model boats ran when
@@ -179,6 +183,7 @@ impl Command {
             Self::Boat(station) | Self::Shore(station) => Some(station),
             Self::TestNotify(station) | Self::Vouch(station) => Some(&station.local),
             Self::Token(token) => Some(&token.station().local),
+            Self::Deliveries(order) => Some(&order.parts().2.station.local),
             Self::ResolveClone(resolve) => Some(&resolve.station.local),
             Self::Import(import) => Some(&import.station.local),
             Self::Backup(backup) => Some(&backup.station.local),
@@ -221,6 +226,7 @@ impl Cli {
             Command::Vouch(station) => vouch::run(&station, format),
             Command::ResolveClone(command) => command.run(format),
             Command::Hold(command) => return command.run(format),
+            Command::Deliveries(command) => return command.run(format),
             Command::Logs(command) => return command.run(format),
             Command::History(command) => command.run(format),
             Command::Import(command) => command.run(format),

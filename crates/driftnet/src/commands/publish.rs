@@ -9,7 +9,7 @@ use driftnet_control::{Client, bundle::BundleWriter, operations::proof::caught_u
 use driftnet_host::{identity, keys::OutsideSigner, warn};
 use driftnet_node::{Ledger, Radio, RadioNumber, ReleaseStatus, Unconfirmed, transfer::USUAL_HOPS};
 use driftnet_release::{
-    Cut, Delta, Description, Manifest, Record, Release, TrackName, Verified, Version, join,
+    Allowance, Cut, Delta, Description, Manifest, Record, Release, TrackName, Verified, Version, join,
 };
 use driftnet_shore::FleetView;
 use driftnet_store::ModelFiles;
@@ -123,7 +123,8 @@ impl Publish {
         let shore = caught_up(&station)?;
         ensure!(shore.fleet.is_some(), "only shore can publish; name its config with --config");
         let (ledger, radio) = (station.outline()?, self.station.radio()?);
-        let air_left = shore.yielding(RadioNumber::FIRST).map_or(1.0, |it| it.share);
+        let has_all = shore.status.air_order.is_some_and(|it| it.allowance == Allowance::All);
+        let air_left = shore.yielding(RadioNumber::FIRST).filter(|_| !has_all).map_or(1.0, |it| it.share);
         Ok(Past { station, ledger, radio, air_left, fleet: shore.fleet, releases: shore.status.releases })
     }
 
@@ -305,7 +306,9 @@ impl Past {
     fn forecast(&self, version: Version, base: Option<&Release>, delta: &Delta) -> Forecast {
         let deliveries = self.fleet.as_ref().map_or(&[][..], |fleet| &fleet.history.deliveries);
         let radio = self.fleet.as_ref().and_then(|fleet| fleet.radios_as_one).unwrap_or(self.radio);
+        let order = self.fleet.as_ref().and_then(|fleet| fleet.air_order.as_ref());
         Forecast::new(version, base.map(|it| it.version), delta, radio, self.air_left, deliveries)
+            .under(order)
     }
 }
 

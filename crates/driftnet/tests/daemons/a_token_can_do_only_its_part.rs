@@ -90,6 +90,7 @@ fn no_extreme_value_in_an_order_makes_shore_panic() {
         ),
         ("releases/2/stage", json!({ "percent": 50, "soak": "5m", "drop": 0.1, "pin": ["auk"] })),
         ("releases/2/retry", json!({ "boats": ["auk"] })),
+        ("deliveries", json!({ "order": "cap", "percent": 50, "length": "1s" })),
         ("hold", json!({ "boats": { "names": ["auk"] }, "length": "1s" })),
         ("logs", json!({ "boats": { "names": ["auk"] } })),
         ("tokens", json!({ "name": "job", "role": "view" })),

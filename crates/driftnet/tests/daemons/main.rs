@@ -41,6 +41,7 @@ mod an_order_tells_what_became_of_it;
 mod bad_input_loses_nothing;
 mod boats_are_looked_after_from_shore;
 mod commands_need_no_data_disk;
+mod deliveries_can_be_ordered;
 mod detector_takes_part;
 mod doctor_finds_radios_that_drown_each_other;
 mod doctor_finds_what_is_wrong;

@@ -1,6 +1,7 @@
 //! Finds broken promises, from the history alone. Each safety promise has one small checker, which reads
 //! one boat's lines at a time against what was signed.
 
+mod air_orders;
 mod alone;
 mod clones;
 mod disk;
@@ -52,6 +53,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
     let tracks: BTreeSet<_> = history.iter().map(|line| line.track).collect();
     let mut violations: Vec<_> =
         tracks.into_iter().flat_map(|track| check_track(track, &of_track(history, track))).collect();
+    violations.extend(air_orders::check(history));
     violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     violations
 }

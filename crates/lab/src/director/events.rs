@@ -228,6 +228,12 @@ impl Director<'_> {
                 let given = self.give(index, fleet)?;
                 return fleet.instruct(given, Order::Logs(self.addressees(&chosen)?));
             }
+            Action::Deliveries { allowance, time, .. } => {
+                let (given, time) = (self.give(index, fleet)?, time.unwrap_or(Span(0)));
+                self.record(now, given.via, Happening::OrderDeliveries { allowance, time });
+                return fleet
+                    .instruct(given, Order::Air { allowance, length: Duration::from_micros(time.0) });
+            }
             Action::Rotate {} => {
                 return fleet.rotate(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Rotate));
             }

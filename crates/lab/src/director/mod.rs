@@ -122,10 +122,8 @@ pub trait Fleet {
         bail!("only `sim` can vouch for a shore")
     }
 
-    /// Orders a hold, or asks for logs.
-    fn instruct(&mut self, _given: Given, _order: driftnet_shore::Order) -> Result<()> {
-        bail!("only `sim` can hold boats, or fetch their logs")
-    }
+    /// Orders a hold, asks for logs, or gives an order about the air.
+    fn instruct(&mut self, given: Given, order: driftnet_shore::Order) -> Result<()>;
 
     /// Shuts these boats out and replaces the frame key, by way of shore.
     fn revoke(&mut self, _via: Station, _boats: &[Station]) -> Result<()> {

@@ -155,6 +155,9 @@ fn tells_of(entry: &Entry, order: &Action) -> bool {
         // A restore pauses every rollout.
         (AuditAction::Restored, Action::PauseRollout { .. }) => return true,
         (AuditAction::Held { .. }, Action::Hold { .. }) => return !entry.repeats_a_hold(),
+        (AuditAction::OrderedAir(order), Action::Deliveries { allowance, .. }) => {
+            return order.allowance == *allowance && !order.is_repeat;
+        }
         (AuditAction::AskedForLogs { .. }, Action::Logs { .. }) => return true,
         _ => return false,
     };

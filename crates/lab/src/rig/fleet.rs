@@ -260,6 +260,13 @@ impl Fleet for Processes<'_> {
         self.orders.follow(given, self.operator.resume(given.via, self.scenario.track_of(version), version)?)
     }
 
+    fn instruct(&mut self, given: Given, order: driftnet_shore::Order) -> Result<()> {
+        let driftnet_shore::Order::Air { allowance, length } = order else {
+            anyhow::bail!("only `sim` can hold boats, or fetch their logs")
+        };
+        self.orders.follow(given, self.operator.order_deliveries(given.via, allowance, length)?)
+    }
+
     fn rollback(&mut self, version: Version, via: Station) -> Result<()> {
         self.await_ready(via)?;
         // A shore knows every release. If none is up, the operator must go by what the boat knows.

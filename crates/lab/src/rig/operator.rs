@@ -6,13 +6,14 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet::{BundleReader, Group};
 use driftnet_node::{BundlePart, Radio, RadioNumber};
-use driftnet_release::{Direct, FrameKey, Secret, TrackName, Trust, role};
+use driftnet_release::{Allowance, Direct, FrameKey, Secret, TrackName, Trust, role};
 use driftnet_shore::{FleetView, HoldBack, Plan};
 use driftnet_store::{Contents, RealDisk, Store};
 
@@ -311,6 +312,17 @@ impl<'a> Operator<'a> {
 
     pub fn resume(&self, via: Station, track: TrackName, version: Version) -> Result<Child> {
         self.order(via, format!("rollout {version} resume{}", track.flag()), false)
+    }
+
+    /// The command does not wait for the boats.
+    pub fn order_deliveries(&self, via: Station, allowance: Allowance, length: Duration) -> Result<Child> {
+        let order = match (allowance, length.as_millis()) {
+            (Allowance::Paused, ms) => format!("pause {ms}ms"),
+            (Allowance::Capped(percent), ms) => format!("cap {percent}% {ms}ms"),
+            (Allowance::All, ms) => format!("all-air {ms}ms"),
+            (Allowance::Usual, _) => "resume".into(),
+        };
+        self.order(via, format!("deliveries {order} --timeout 0s"), false)
     }
 
     /// No argument in `line` has a space in it.

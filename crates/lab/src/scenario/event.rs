@@ -1,6 +1,6 @@
 //! What happens in a scenario, and when.
 
-use driftnet_release::TrackName;
+use driftnet_release::{Allowance, TrackName};
 use serde::{Deserialize, Serialize};
 
 use super::{Boats, Point, RadioNumber, Selector, Version};
@@ -89,6 +89,12 @@ pub enum Action {
     },
     Logs {
         boats: Boats,
+        via: Option<Boats>,
+    },
+    Deliveries {
+        allowance: Allowance,
+        #[serde(rename = "for")]
+        time: Option<Span>,
         via: Option<Boats>,
     },
     Rotate {},
@@ -296,7 +302,7 @@ impl Action {
             | Self::ResumeRollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
             Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
-            Self::Waive { via, .. } => Some((via.as_ref(), false)),
+            Self::Waive { via, .. } | Self::Deliveries { via, .. } => Some((via.as_ref(), false)),
             _ => None,
         }
     }
@@ -322,6 +328,7 @@ impl Action {
             | Self::ResumeRollout { .. }
             | Self::Stage { .. }
             | Self::Rollback { .. }
+            | Self::Deliveries { .. }
             | Self::Rotate {}
             | Self::Vouch {} => None,
             Self::Heal { boats, .. }

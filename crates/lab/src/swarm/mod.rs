@@ -3,6 +3,7 @@
 //!
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
+mod air_orders;
 mod copies;
 mod drawn;
 mod exceptions;
@@ -66,6 +67,8 @@ pub const MOMENTS: Range<u64> = 400_000_000..500_000_000;
 pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
 /// These seeds also draw further radios, and switch radios off.
 pub const SEVERAL_RADIOS: Range<u64> = 700_000_000..800_000_000;
+/// These seeds draw orders about the air, crossed with several shores, tracks, further radios and other traffic.
+pub const AIR_ORDERS: Range<u64> = 500_000_000..600_000_000;
 /// These seeds also draw other traffic.
 pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 
@@ -166,31 +169,37 @@ impl Draw {
         let mut fleet = Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
         let is_mixed = seed >= MIXED || MOMENTS.contains(&seed) || DATED.contains(&seed);
         let mixes_in = |part, one_in| is_mixed && dice(seed, part, 1).random_ratio(1, one_in);
-        let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
-            shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
-        } else if IMAGES.contains(&seed) {
-            images::tell(&mut fleet, dice(seed, "swarm's images", 0))
-        } else if LONG.contains(&seed) {
-            history::tell(&mut fleet, dice(seed, "swarm's history", 0))
-        } else {
-            if seed >= WIDE {
-                wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
-            }
-            story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed))
-        };
+        let crosses = |part| AIR_ORDERS.contains(&seed) && dice(seed, part, 2).random_ratio(1, 4);
+        let story =
+            if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) || crosses("swarm's shores") {
+                shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
+            } else if IMAGES.contains(&seed) {
+                images::tell(&mut fleet, dice(seed, "swarm's images", 0))
+            } else if LONG.contains(&seed) {
+                history::tell(&mut fleet, dice(seed, "swarm's history", 0))
+            } else {
+                if seed >= WIDE {
+                    wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
+                }
+                story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed))
+            };
         let Fleet { boats, model, stations, radio, mut positions, .. } = fleet;
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
-        if SHARED_AIR.contains(&seed) || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's other traffic", 4) {
+        if SHARED_AIR.contains(&seed)
+            || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's other traffic", 4)
+            || crosses("swarm's other traffic")
+        {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
         }
-        if SEVERAL_RADIOS.contains(&seed) {
+        if SEVERAL_RADIOS.contains(&seed) || crosses("swarm's radios") {
             scenario = radios::add(&scenario, dice(seed, "swarm's radios", 0));
         }
         if TRACKS.contains(&seed)
             || IMAGES.contains(&seed) && seed.is_multiple_of(2)
             || mixes_in("swarm's tracks", 3)
+            || crosses("swarm's tracks")
         {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
         }
@@ -215,6 +224,11 @@ impl Draw {
         }
         if MOMENTS.contains(&seed) || DATED.contains(&seed) && mixes_in("swarm's moments", 4) {
             scenario = moments::add(&scenario, dice(seed, "swarm's moments", 0));
+        }
+        if AIR_ORDERS.contains(&seed)
+            || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's orders about the air", 4)
+        {
+            scenario = air_orders::add(&scenario, dice(seed, "swarm's orders about the air", 0));
         }
         Self { seed, scenario, positions }
     }

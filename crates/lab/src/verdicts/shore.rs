@@ -99,6 +99,7 @@ impl<'a> Shore<'a> {
             now: clock(now),
             listening_since: clock(self.started_at),
             in_transit_until: Clock::default(),
+            paused_until: Clock::default(),
             stages: &stages,
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,

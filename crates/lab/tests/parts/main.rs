@@ -34,6 +34,7 @@ mod runs_are_drawn;
 mod shore_alerts_and_audits;
 mod shore_among_several;
 mod shore_is_not_misled;
+mod shore_keeps_its_air_order;
 mod shore_lists_boats_of_any_number;
 mod shore_never_waits_for_its_signer;
 mod shore_proves_that_it_is_current;

@@ -5,11 +5,11 @@ use std::path::Path;
 
 use driftnet_lab::{
     scenario::Scenario,
-    sim::{Watched, forecast_errors, watch_delivery},
+    sim::{Look, Watched, forecast_errors, watch_delivery},
 };
 use driftnet_release::Version;
 
-use crate::{common, drawn_deliveries, seeds::Figures};
+use crate::{common, drawn_deliveries, seeds::Figures, simulated::event};
 
 fn load(name: &str, changes: &[&str]) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
@@ -37,6 +37,24 @@ fn on_a_channel_with_only_canaries_staged() {
 #[test]
 fn on_links_that_lose_more_than_they_should() {
     check("bay-links", &["radio.loss=0.35"]);
+}
+
+#[test]
+fn after_a_pause_or_under_an_ordered_cap() {
+    for order in ["allowance = 'paused'\nfor = '5m'", "allowance = { capped = 40 }\nfor = '1h'"] {
+        let mut scenario = load("line-channel", &["event.0.delta=9MB"]);
+        let ordering = common::scenario(
+            &[[0.5, 0.0]],
+            &format!("[radio]\n{}", event("at = '40s'", "deliveries", order)),
+        );
+        scenario.events.extend(ordering.events);
+        let looks = watch_delivery(&scenario, Version(2)).unwrap().looks;
+        let late = Vec::from_iter(looks.iter().filter(|it| it.held > 0.5));
+        let errors = late.iter().map(|it| (it.delivery.remaining_s.unwrap_or(0) as f64 - it.left_s).abs());
+        let (worst, Look { elapsed_s, left_s, .. }) = (errors.fold(0.0, f64::max), late[0]);
+        println!("{worst} s out, with {left_s} s left after {elapsed_s}");
+        assert!(elapsed_s + left_s > 350.0 && worst < 0.6 * left_s, "{order}");
+    }
 }
 
 #[test]

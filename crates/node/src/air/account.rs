@@ -54,7 +54,7 @@ impl Account {
     pub fn new(radio: Radio) -> Self {
         let column = || TokenBucket::new(savings_and_most_debt(radio.kind).0);
         Self {
-            limit: Limit::new(radio.share),
+            limit: Limit::new(radio),
             radio,
             own: Time::default(),
             shared: column(),
@@ -65,6 +65,10 @@ impl Account {
 
     pub fn limit(&self) -> f64 {
         self.radio.share
+    }
+
+    pub fn terms(&self) -> &Limit {
+        &self.limit
     }
 
     /// Later frames are charged at the new limit's price. Earlier debts stand.

@@ -8,12 +8,13 @@ use std::{collections::VecDeque, time::Duration};
 use driftnet_base::{
     BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, RadioNumber, Rng, Time,
 };
-use driftnet_release::{Symbol, Verified};
+use driftnet_release::{Allowance, Symbol, Verified};
 
 use super::{
     account::{Account, Charge},
     budget::{Budget, LastFrame},
     census::Census,
+    limit::Limit,
     paced::Paced,
     shares::{ANY, CLASSES, Class},
     timers, yielding,
@@ -212,9 +213,14 @@ impl Egress {
         self.account.change_limit(|limit| limit.room = share);
     }
 
-    /// Keeps deliveries to the share that an operator has ordered, or with `None` ends that order.
-    pub fn obey(&mut self, share: Option<f64>) {
-        self.account.change_limit(|limit| limit.order = share);
+    /// Keeps deliveries to what an operator has ordered.
+    pub fn obey(&mut self, order: Allowance) {
+        self.account.change_limit(|limit| limit.order = order);
+    }
+
+    /// What the [limit](Self::limit) is made of.
+    pub(super) fn terms(&self) -> &Limit {
+        self.account.terms()
     }
 
     /// When the account next has room for a delivery.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Time, crowd};
+use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Spells, Time, crowd};
 
 use super::{Class, Egress, InterfaceCounters, timers, yielding::Yielding};
 use crate::{
@@ -68,6 +68,15 @@ impl Interface {
         {
             self.egress.send(cx, Class::Control, None, &[word]);
         }
+    }
+
+    /// The spells that a schedule's sender keeps to, for other traffic or by an operator's order.
+    pub fn spells(&self) -> Option<Spells> {
+        self.egress.terms().spells(self.yielding.spells)
+    }
+
+    pub fn as_forecast(&self) -> Radio {
+        self.egress.terms().as_forecast(self.yielding.spells)
     }
 
     pub fn handle_counters(&mut self, now: Time, counters: InterfaceCounters) {

@@ -57,3 +57,8 @@ pub(super) const MAX_HASTY_ALARM: Duration = seconds(3);
 pub(super) const COUNTING_TIME: Duration = seconds(3);
 /// Meanwhile an urgent broadcast is charged for at least this much air.
 pub(super) const MIN_COST_WHILE_COUNTING: Duration = seconds(2);
+
+// An operator's order.
+
+/// Under an ordered cap a spell lasts about this long, so that the retries of any other traffic reach a rest.
+pub(super) const ORDERED_SPELL: Duration = millis(12);

@@ -9,7 +9,7 @@ mod timers;
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Position, Rng, Time};
-use driftnet_release::FrameKey;
+use driftnet_release::{FrameKey, Obedience};
 
 pub(crate) use self::prover::{Proven, Prover};
 use crate::wire::{Keyring, Sealer};
@@ -35,6 +35,9 @@ pub(crate) struct Context {
     pub fix: Option<(Time, Position)>,
     /// How far the host's wall clock is ahead of `now`, in microseconds.
     pub wall_clock_lead: Option<u64>,
+    /// Whether the operator has paused deliveries, and what reports are to say of that order.
+    pub is_paused: bool,
+    pub obedience: Obedience,
 }
 
 impl Context {
@@ -51,6 +54,8 @@ impl Context {
             lacks_chunks: false,
             fix: None,
             wall_clock_lead: None,
+            is_paused: false,
+            obedience: Obedience::Unordered,
         }
     }
 

@@ -7,7 +7,7 @@ use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{
-    Goals, Installed, ReadErrors, Search,
+    Goals, Installed, Pause, ReadErrors, Search,
     relay_set::RelaySet,
     timers,
     upgrade::{UpgradePath, oldest_base},
@@ -86,6 +86,7 @@ pub(crate) struct BuildInputs<'a> {
     pub model_cost: u64,
     /// The models that are waiting to be verified.
     pub doubted: &'a [ReleaseId],
+    pub pause: Pause,
 }
 
 impl Builder {
@@ -119,7 +120,7 @@ impl Builder {
         goals: Goals,
     ) -> BuildPlan {
         let was_idle = self.building.is_none();
-        if goals.to_build.iter().all(|goal| installed.has(goal)) {
+        if goals.to_build.iter().all(|goal| installed.has(goal) || inputs.pause.withholds(goal, installed)) {
             self.progress_at = inputs.now;
             self.starving = false;
         } else if inputs.now - self.progress_at >= self.starved_after {
@@ -129,7 +130,12 @@ impl Builder {
             BuildPlan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
         let mut last_resort = Vec::new();
         for goal in &goals.to_build {
-            last_resort.extend(self.pursue(installed, inputs, goal, &mut plan));
+            let begun = (plan.wants.len(), plan.sought.len());
+            let blocks = self.pursue(installed, inputs, goal, &mut plan);
+            match inputs.pause.withholds(goal, installed) {
+                true => plan.ask_for_nothing_since(begun),
+                false => last_resort.extend(blocks),
+            }
             if self.building.is_none() && !installed.is_clearing() && !self.awaits_a_base(inputs) {
                 installed.note_stalled(goal);
             }
@@ -142,14 +148,14 @@ impl Builder {
         let expects_blocks = plan.wants.iter().any(is_on_its_way);
 
         let RelaySet { due, spare } = RelaySet::of(installed, inputs);
-        plan.wants.extend(due.iter().map(|release| delta(inputs.table, release)));
+        plan.wants.extend(due.iter().map(|release| inputs.pause.applied_to(delta(inputs.table, release))));
         self.fetch_by_proxy(installed, inputs, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
         // A spare delta would take the air from those blocks before the first of them came. It is only kept meanwhile.
         plan.wants.extend(spare.iter().map(|release| {
             let chunks = if expects_blocks { BitSet::default() } else { inputs.table.lacking(release) };
-            Want { chunks, can_wait: true, ..delta(inputs.table, release) }
+            inputs.pause.applied_to(Want { chunks, can_wait: true, ..delta(inputs.table, release) })
         }));
 
         plan.ingredients.extend(installed.runner_up(inputs.ledger, inputs.boat, &goals.to_build).cloned());

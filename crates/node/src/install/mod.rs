@@ -16,6 +16,7 @@ mod goals;
 mod holdings;
 mod installed;
 mod parities;
+mod pause;
 mod read_errors;
 mod relay_set;
 mod retries;
@@ -32,6 +33,7 @@ pub(crate) use self::{
     goals::{Goals, in_reserve, needed_again},
     installed::Installed,
     parities::Parities,
+    pause::Pause,
     read_errors::ReadErrors,
     retries::Retries,
     scrubber::Scrubber,

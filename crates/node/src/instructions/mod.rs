@@ -3,15 +3,26 @@
 //! - `hold`: staying on its version for a while.
 //! - `boats_hold`: the part of that which covers every track, even one that is added later.
 //! - `log`: sending the end of its log.
+//!
+//! An order about the air is for the whole fleet, and travels by itself: see `air_order` and `telling`.
 
+mod air_order;
 mod boats_hold;
 mod hold;
 mod log;
+mod telling;
 
 use driftnet_base::{Time, backoff};
 use driftnet_release::{Instruction, MissingList, Stamp};
 
-pub(crate) use self::{boats_hold::BoatsHold, hold::ShoreHold, log::LogSender};
+pub use self::air_order::AirOrderStatus;
+pub(crate) use self::{
+    air_order::{Heard, LatestAirOrder},
+    boats_hold::BoatsHold,
+    hold::ShoreHold,
+    log::LogSender,
+    telling::Telling,
+};
 use crate::timers;
 
 /// Says when to answer an instruction again. Shore lists a boat until its answer has come, so a much later list that

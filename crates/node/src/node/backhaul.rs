@@ -114,7 +114,8 @@ impl Node {
 
     /// The chunks that this station lacks and has a use for, most urgent first.
     pub fn chunks_to_fetch(&self) -> Vec<(Release, Part, BitSet)> {
-        let deltas = self.deltas_to_keep().into_iter();
+        // A pause spares a gateway's link too, but shores go on copying to each other.
+        let deltas = self.deltas_to_keep().into_iter().filter(|_| !self.cx.is_paused || self.id().is_shore());
         let deltas = deltas.map(|(release, _)| (release.clone(), Part::Delta, self.table.lacking(&release)));
         // `publish` waits for another shore to have the newest delta.
         let mut all: Vec<_> = match self.id().is_shore() {

@@ -55,6 +55,11 @@ impl Node {
         self.interfaces.iter().map(|it| (it.number, it.radio))
     }
 
+    /// The radios as forecasts should take them, with what other traffic and the operator's order leave of each.
+    pub fn radios_as_limited(&self) -> impl Iterator<Item = (RadioNumber, Radio)> {
+        self.interfaces.iter().map(|it| (it.number, it.as_forecast()))
+    }
+
     /// Whether the release is built here, or can be built with nothing more from the air.
     pub fn has_at_hand(&self, release: &Release) -> bool {
         self.track(release.track()).has_at_hand(release, self.ledger_of(release.track()), &self.table)

@@ -1,5 +1,6 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
+mod air_order;
 mod backhaul;
 mod checkpoints;
 mod for_shore;
@@ -102,6 +103,7 @@ pub struct Node {
     journal: Option<Journal>,
     unopened_journal: Option<Unopened>,
     hold: BoatsHold,
+    air_orders: air_order::AirOrders,
     service: Option<ServiceKeeper>,
     /// A random number that tells this start from every other.
     boot: u32,
@@ -167,6 +169,7 @@ impl Node {
             unopened_journal: (!at_shore)
                 .then(|| Unopened { saved: contents.journal.clone(), seed: settings.seed }),
             hold: BoatsHold::default(),
+            air_orders: air_order::AirOrders::new(&interfaces, ledgers.trust(), settings.seed),
             service: ServiceKeeper::new(now, &contents),
             boot,
             saves: Saves::default(),
@@ -223,6 +226,9 @@ impl Node {
         }
         if now >= self.checkpoints.deadline() {
             self.poll_checkpoints();
+        }
+        if now >= self.air_orders.deadline() {
+            self.poll_air_order();
         }
         self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interfaces));
         if now >= self.review_at {
@@ -376,6 +382,7 @@ impl Node {
             .min(self.gossip.deadline())
             .min(self.router.deadline())
             .min(self.checkpoints.deadline())
+            .min(self.air_orders.deadline())
             .max(self.cx.now)
     }
 
@@ -409,6 +416,7 @@ impl Node {
         self.review_spares();
         self.gossip.try_to_wake(&self.cx, &self.interfaces, &self.ledgers);
         self.share_hold();
+        self.review_air_order();
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;

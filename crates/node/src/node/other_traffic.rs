@@ -29,6 +29,7 @@ impl Node {
     /// The rests for which a gate should hold other traffic, or `None` if it should hold nothing. Ask about once a second.
     pub fn rests(&self, now: Time, radio: RadioNumber) -> Option<Rests> {
         let place = self.place_of(radio);
+        self.interfaces[place].spells()?;
         let (spells, until) = self.interfaces[place].yielding.gated_spells(now)?;
         let first = self.transfers[place].strategy.spell_ends_at(now, spells)?;
         Some(Rests { first, length: spells.period - spells.length(), period: spells.period, until })

@@ -70,12 +70,6 @@ impl Node {
         self.interfaces[place].egress.went_to_everyone(now, len, addresses);
     }
 
-    /// Keeps deliveries on every radio to a share of the air that an operator has ordered, or with `None` ends that order.
-    /// A share of 1 leaves other traffic no room, and no share lifts `radio.share`.
-    pub fn limit_deliveries(&mut self, share: Option<f64>) {
-        self.interfaces.iter_mut().for_each(|interface| interface.egress.obey(share));
-    }
-
     pub fn has_neighbours_on(&self, radio: RadioNumber) -> bool {
         self.interfaces[self.place_of(radio)].neighbours.count() > 0
     }
@@ -108,6 +102,7 @@ impl Node {
             _ if !cx.prover.heeds(cx.now, interfaces[place].number, proven, message) => {}
             Message::Transfer(payload) => self.tell_strategy(place, Input::Message { from, payload }),
             Message::Summary(signed) => self.hear_summary(signed),
+            Message::AirOrder(passed) => self.hear_air_order(place, passed),
             Message::WantVouchers => self.transfers[place].vouching.asked(cx.now),
             Message::Voucher(voucher) => self.table.handle_voucher(cx.now, out, from, voucher),
             Message::Search(adverts) => self.with_each_track(|track, shared| {

@@ -60,10 +60,12 @@ impl ServiceKeeper {
 }
 
 impl Node {
-    /// Takes up the hold that the boat's record had at the start.
+    /// Takes up the orders that the boat's record had at the start.
     pub(super) fn resume_service(&mut self) {
         let saved = self.service.iter().flat_map(|keeper| &keeper.record.hold);
         saved.for_each(|saved| self.hold.recall(self.cx.now, self.ledgers.trust(), saved));
+        let saved = self.service.as_ref().and_then(|keeper| keeper.record.air_order.as_ref());
+        self.air_orders.recall(self.cx.now, self.ledgers.trust(), saved);
     }
 
     /// Takes a copy from the second place. If that was too slow at the start, it may have the later record.
@@ -84,6 +86,7 @@ impl Node {
         }
         if keeper.awaits_more_than.take().is_some_and(|serial| copy.serial > serial) {
             copy.hold.iter().for_each(|saved| self.hold.recall(self.cx.now, self.ledgers.trust(), saved));
+            self.air_orders.recall(self.cx.now, self.ledgers.trust(), copy.air_order.as_ref());
             self.with_each_track(|track, shared| {
                 copy.tracks.get(&track.name).into_iter().for_each(|it| track.recall_service(shared, it))
             });
@@ -102,6 +105,9 @@ impl Node {
         }
         if let Some(hold) = self.hold.take_unsaved(now) {
             (keeper.record.hold, has_changed) = (Some(hold), true);
+        }
+        if let Some(order) = self.air_orders.latest.take_unsaved(now) {
+            (keeper.record.air_order, has_changed) = (Some(order), true);
         }
         if has_changed {
             keeper.advance();

@@ -7,7 +7,7 @@ use driftnet_release::{BoatId, Description, Epoch, Label, MaySwitch, Part, Relea
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use crate::{air::Interface, install::Stop};
+use crate::{air::Interface, install::Stop, instructions::AirOrderStatus};
 
 /// A station's status. The fields about versions and the detector describe one track.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Status {
     pub held_for_s: u64,
     #[serde(default, skip_serializing_if = "MaySwitch::is_unset")]
     pub may_switch: MaySwitch,
+    /// The order about the air, while one binds the station.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub air_order: Option<AirOrderStatus>,
     /// How often the transfers of all radios have noted each event, as `event` or `event.reason`. See docs/transfer.md.
     pub transfer: BTreeMap<String, u64>,
     /// Newest first. The last is the factory version.
@@ -157,6 +160,7 @@ impl Node {
                 && trust.shuts_out(self.cx.id, &self.key),
             held_for_s: track.held_for(self.cx.now).as_secs_f64().ceil() as u64,
             may_switch: track.may_switch(self.cx.now),
+            air_order: self.air_order().filter(|it| it.left_s > 0),
             transfer,
             releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
         }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff};
 use driftnet_release::{
-    Diagnosis, Health, RadioReach, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
+    Diagnosis, Health, Obedience, RadioReach, Report, Secret, Stage, Stamp, State, SteppedBack, Version,
+    Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
 };
 use driftnet_store::Job;
@@ -94,6 +95,7 @@ struct News {
     /// While the boat waits for a safe moment: whether its command keeps failing.
     moment: Option<bool>,
     shore_hold: Option<u32>,
+    air_order: Obedience,
     stepped_back: Option<SteppedBack>,
     prompts: u32,
 }
@@ -436,6 +438,7 @@ impl News {
             held: health.is_held && state.waiting.is_some(),
             moment: health.may_switch.is_waiting().then(|| health.may_switch.is_failing()),
             shore_hold: health.shore_hold,
+            air_order: health.air_order,
             stepped_back: health.stepped_back,
             prompts,
         }

@@ -78,7 +78,12 @@ impl Track {
             let health = monitor.health(cx.now, activator, last_ran.map(|release| release.version));
             let next = installed.targets(ledger, cx.id).next().map(|release| release.version);
             let bound_for = next.filter(|&next| next != state.newest);
-            let health = Health { shore_hold: self.shore_hold.confirmed(), bound_for, ..health };
+            let health = Health {
+                shore_hold: self.shore_hold.confirmed(),
+                air_order: cx.obedience,
+                bound_for,
+                ..health
+            };
             reporter.report(cx, interfaces, (ledgers, ledger), router, monitor, (state, health));
         }
     }

@@ -5,7 +5,7 @@ use driftnet_release::{Part, Release};
 use super::{Shared, Track};
 use crate::{
     chunks::{ChunkTable, Want},
-    install::{BuildInputs, Goals, Outlook, in_reserve, is_at_hand, needed_again, timers},
+    install::{BuildInputs, Goals, Outlook, Pause, in_reserve, is_at_hand, needed_again, timers},
     ledger::Ledger,
     output::Event,
 };
@@ -59,6 +59,7 @@ impl Track {
                 .filter(|it| table.held(it, Part::Delta).is_none_or(|held| held.is_empty())),
             model_cost,
             doubted: &self.scrubber.doubted(),
+            pause: Pause::of(cx, ledger, installed, activator.stop().is_some()),
         };
         let mut on_disk = ledger.in_demand(retention.deltas_on_disk());
         let goals = if cx.id.is_shore() {

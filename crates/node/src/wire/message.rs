@@ -107,6 +107,8 @@ pub enum Message {
     RollCall(RollCall),
     /// What I know of other traffic on this radio.
     OtherTraffic(TrafficWord),
+    /// The latest order about the air that I hold.
+    AirOrder(PassedOrder),
 }
 
 impl<M: Protocol> From<M> for Message {
@@ -165,6 +167,15 @@ pub struct RollCall {
     pub hops: u8,
     /// Each is a signed [`Echo`](driftnet_release::Echo).
     pub echoes: Vec<Bytes>,
+}
+
+/// An order about the air, on its way from one station to the next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PassedOrder {
+    /// A signed [`AirOrder`](driftnet_release::AirOrder).
+    pub signed: Bytes,
+    /// The seconds for which this edition may still give deliveries all the air.
+    pub lease_s: u16,
 }
 
 /// What the sender knows of the way to one model.

@@ -42,6 +42,7 @@ fn report() -> Report {
             is_held: false,
             may_switch: MaySwitch::Unset,
             shore_hold: Some(300),
+            air_order: Obedience::Unable,
             stepped_back: Some(SteppedBack { from: Version(4), has_helped: false }),
             measurements: verdict::Measurements::default(),
         },
@@ -144,6 +145,9 @@ fn every_kind_of_signed_statement() {
         last_hold: 5,
     };
     let echo = Echo { challenge: 300, epoch: Epoch::FIRST, number: 7, licence: "licence".into() };
+    let air_order = AirOrder { number: 300, allowance: Allowance::Capped(30), left_s: 3600 };
+    let obedient =
+        Report { health: Health { air_order: Obedience::Obeys(300), ..report().health }, ..report() };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),
@@ -160,6 +164,8 @@ fn every_kind_of_signed_statement() {
         ("question", question.sign(&Secret::from_seed([10; 32]), &fleet.trust)),
         ("checkpoint", checkpoint.sign(&fleet.rollout_key, &fleet.trust)),
         ("echo", echo.sign(&auk, &fleet.trust)),
+        ("air_order", air_order.sign(&fleet.rollout_key, &fleet.trust)),
+        ("report_of_an_air_order", obedient.sign(&auk, &fleet.trust)),
     ];
 
     expect_vectors("statements.txt", vectors);

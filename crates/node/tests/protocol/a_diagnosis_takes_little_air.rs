@@ -110,11 +110,12 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
             // It travels in the place of `last_ran`.
             bound_for: version,
             stepped_back: Some(SteppedBack { from: Version(u32::MAX), has_helped: true }),
+            air_order: Obedience::Ended(u32::MAX),
             measurements: largest_measurements(),
             ..Health::default()
         },
         hops: 1,
-        neighbours: vec![BoatId(u16::MAX); 3],
+        neighbours: vec![BoatId::LAST_BOAT; 3],
         radios: driftnet_node::RadioNumber::all()
             .map(|radio| RadioReach { radio, reach: Earshot::Shoreward })
             .collect(),

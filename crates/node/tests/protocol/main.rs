@@ -56,6 +56,7 @@ mod modules_form_no_cycle;
 mod no_fallback_is_one_that_is_rolled_back;
 mod no_frame_stops_a_boat;
 mod no_replay_renews_a_hold;
+mod no_replay_renews_an_air_order;
 mod no_signed_record_stops_a_boat;
 mod only_a_new_manifest_starts_a_swarm;
 mod only_a_rollback_breaks_into_a_round;

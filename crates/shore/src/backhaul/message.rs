@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use driftnet_history::Run;
-use driftnet_node::wire::{Digest, RecordTag, RollCall, RouteAdvert};
+use driftnet_node::wire::{Digest, PassedOrder, RecordTag, RollCall, RouteAdvert};
 use driftnet_release::{
     BitSet, BoatId, Part, ReleaseId,
     journal::{Receipt, Tag},
@@ -82,6 +82,8 @@ pub(crate) enum Body {
     /// Follows a shore's hello to another shore, with the part of its standing that the hello has no room for.
     LacksMajority(bool),
     History(HistoryMessage),
+    /// The latest order about the air that the sender holds. It is sent whenever that changes.
+    AirOrder(PassedOrder),
 }
 
 impl Body {
@@ -133,9 +135,10 @@ pub enum Priority {
 impl Message {
     pub fn priority(&self) -> Priority {
         match self.0 {
-            Body::Inventory(_) | Body::Record { is_urgent: true, .. } | Body::MissingList(_) => {
-                Priority::Urgent
-            }
+            Body::Inventory(_)
+            | Body::Record { is_urgent: true, .. }
+            | Body::MissingList(_)
+            | Body::AirOrder(_) => Priority::Urgent,
             Body::Piece { .. }
             | Body::ModelPiece { .. }
             | Body::History(HistoryMessage::Runs(..))

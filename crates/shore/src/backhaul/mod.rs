@@ -79,6 +79,8 @@ struct Peer {
     /// The last checkpoint and the last roll call that the peer has been sent.
     checkpoint: Bytes,
     roll_call: Option<RollCall>,
+    /// The last order about the air that the peer has been sent.
+    air_order: Bytes,
     /// When the peer was last sent route adverts, and whether there were any.
     advertised: Option<(Time, bool)>,
 }
@@ -171,6 +173,7 @@ impl Backhaul {
             Body::Summary(signed) => peer.summaries.handle(signed),
             Body::Checkpoint(signed) => node.hear_checkpoint(from, &signed),
             Body::RollCall(heard) => node.hear_roll_call(&heard),
+            Body::AirOrder(passed) => node.take_air_order(&passed),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
                 node.flood_list(&bytes);
@@ -260,8 +263,9 @@ impl Peer {
         self.summaries.review(node, out, id);
         let digest = node.ledgers().digest();
         if self.digest_sent.replace(digest) != Some(digest) {
-            // The peer may have lacked the keys for the last checkpoint, until these records came.
+            // The peer may have lacked the keys for the last checkpoint or order, until these records came.
             self.checkpoint.clear();
+            self.air_order.clear();
             out.send(id, Body::Digest(digest));
         }
         self.takes_reports = id.is_shore() && self.is_proven(node);
@@ -273,6 +277,10 @@ impl Peer {
         if let Some(signed) = node.signed_checkpoint().filter(|&it| *it != self.checkpoint) {
             self.checkpoint = signed.clone();
             out.send(id, Body::Checkpoint(signed.clone()));
+        }
+        if let Some(passed) = node.air_order_to_pass_on().filter(|it| it.signed != self.air_order) {
+            self.air_order = passed.signed.clone();
+            out.send(id, Body::AirOrder(passed));
         }
         if let Some(call) = node.roll_call().filter(|it| Some(it) != self.roll_call.as_ref()) {
             self.roll_call = Some(call.clone());

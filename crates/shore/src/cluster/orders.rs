@@ -65,6 +65,7 @@ impl Proposal {
         match self.entry.action {
             AuditAction::RolledBack { .. } | AuditAction::TokenRevoked { .. } => false,
             AuditAction::Ended(_) | AuditAction::Heading(_) | AuditAction::Held { .. } => true,
+            AuditAction::OrderedAir(_) => true,
             _ => self.ticket.is_some(),
         }
     }

@@ -31,7 +31,11 @@ impl Counting {
         ledgers: &Ledgers,
         out: &mut Outputs<Event>,
     ) -> Option<Counts> {
-        let holds = state.instructions.all_holds().filter_map(|it| it.wait());
+        let holds = state
+            .instructions
+            .all_holds()
+            .filter_map(|it| it.wait())
+            .chain(state.air_order.map(|it| it.wait()));
         let stages = ledgers.iter().flat_map(|ledger| ledger.staged());
         self.countdowns.follow(now, holds.chain(stages.filter_map(|(_, stage)| holdback_of(stage))));
         let counts = self.countdowns.poll_counts(now)?;

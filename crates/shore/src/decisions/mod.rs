@@ -5,7 +5,7 @@ mod tokens;
 use driftnet_release::{Record, Verified, Version};
 
 use crate::{
-    alerts,
+    air_orders, alerts,
     context::{Conclusion, Context, TrackFacts},
     desk::Pending,
     findings::{Finding, Verdict},
@@ -125,6 +125,7 @@ impl<'a> Decider<'a> {
                 enter(instructions::hold(track, &boats, length, (!on_every_track).then_some(track.name))?)
             }
             Order::Logs(boats) => enter(instructions::ask_for_logs(track, &boats)?),
+            Order::Air { allowance, length } => enter(air_orders::order(track.cx, allowance, length)?),
             Order::MakeToken { name, role, hash } => enter(tokens::make(state, name, role, hash)?),
             Order::RevokeToken(name) => enter(tokens::revoke(state, name)?),
             Order::ConfirmTokens => enter(tokens::confirm(state)?),

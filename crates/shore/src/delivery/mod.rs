@@ -7,6 +7,7 @@ pub mod forecast;
 mod pace;
 pub(crate) mod radios;
 mod range;
+mod speeds;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ pub use self::pace::Timing;
 use self::{
     pace::{Reading, quantile},
     range::Range,
+    speeds::Speeds,
 };
 use crate::timers::LATELY;
 
@@ -76,12 +78,15 @@ pub(crate) struct Tracker {
     seen_at: Time,
     /// How long the release had been moving at `seen_at`, which is above zero only if shore has restarted.
     head_start_s: f64,
-    /// How long the delivery should take, going by the earlier ones.
+    /// How long the delivery should take at full speed, going by the earlier ones.
     history_s: Option<f64>,
     /// Whether the audit log had the delivery already, from before a restart.
     was_over: bool,
     /// The chunks and the seconds of each boat's first reading.
     firsts: BTreeMap<BoatId, [f64; 2]>,
+    speeds: Speeds,
+    /// The speed now, or in a pause the one that will follow it.
+    speed: f64,
 }
 
 impl Tracker {
@@ -95,7 +100,16 @@ impl Tracker {
             remaining_range: None,
             points: Vec::new(),
         };
-        Self { delivery, seen_at, head_start_s: 0.0, history_s, was_over: false, firsts: BTreeMap::new() }
+        Self {
+            delivery,
+            seen_at,
+            head_start_s: 0.0,
+            history_s,
+            was_over: false,
+            firsts: BTreeMap::new(),
+            speeds: Speeds::default(),
+            speed: 1.0,
+        }
     }
 
     /// Follows a delivery that the audit log says is over.
@@ -103,7 +117,20 @@ impl Tracker {
         Self { was_over: true, ..Self::new(version, seen_at, Some(0.0)) }
     }
 
-    /// `heard` is each boat's latest report, with its age in seconds. Returns the timing if the delivery has ended in this run.
+    /// Call before each look, with the share of the radios' own speed that deliveries get.
+    pub fn note_speed(&mut self, now: Time, speed: f64, is_paused: bool) {
+        self.speed = speed;
+        self.speeds.note((now - self.seen_at).as_secs_f64(), if is_paused { 0.0 } else { speed });
+    }
+
+    /// How long so many seconds from the release's beginning would have been at the present speed.
+    fn restated(&self, seconds: f64) -> f64 {
+        let until = |at_s| self.speeds.at_full_speed(at_s - self.head_start_s);
+        (until(seconds) - until(0.0)) / self.speed
+    }
+
+    /// `heard` is each boat's latest report, with its age in seconds. If the delivery has ended in this run, returns the timing
+    /// that it would have had on `radio` throughout.
     pub fn look(
         &mut self,
         now: Time,
@@ -118,18 +145,22 @@ impl Tracker {
             let held = f64::from(report.state.held_percent.min(100)) / 100.0;
             let took_s = f64::from(report.download_ms) / 1000.0;
             if held > 0.0 && took_s > 0.0 {
-                let first = Some(*self.firsts.entry(report.boat).or_insert([held * chunks, took_s]));
-                readings.push(Reading { hops: report.hops.into(), chunks: held * chunks, took_s, first });
+                let [first_chunks, first_s] =
+                    *self.firsts.entry(report.boat).or_insert([held * chunks, took_s]);
                 head_starts.extend((held < 1.0).then_some(took_s + age_s - elapsed_s));
+                let (took_s, first) = (self.restated(took_s), Some([first_chunks, self.restated(first_s)]));
+                let reading = Reading { hops: report.hops.into(), chunks: held * chunks, took_s, first };
+                readings.extend((took_s > 0.0).then_some(reading));
             }
         }
         self.head_start_s = quantile(head_starts.into_iter(), 0.5).unwrap_or(0.0).max(self.head_start_s);
 
         let hops = quantile(heard.iter().map(|(report, _)| report.hops.into()), 0.99).unwrap_or(1.0);
-        let took_s = self.history_s.unwrap_or_else(|| forecast::by_airtime(radio, hops, delta.len));
+        let history_s = self.history_s.map(|it| it / self.speed);
+        let took_s = history_s.unwrap_or_else(|| forecast::by_airtime(radio, hops, delta.len));
         let timing = pace::timing(radio.kind, Reading { hops, chunks, took_s, first: None }, &readings);
-        let takes_s =
-            timing.map(Timing::total_s).or(self.history_s).map(|total_s| total_s - self.head_start_s);
+        let done_s = self.restated(self.head_start_s + elapsed_s);
+        let takes_s = timing.map(Timing::total_s).or(history_s).map(|total_s| elapsed_s + total_s - done_s);
         let delivery = &mut self.delivery;
         delivery.elapsed_s = elapsed_s as u64;
         let moving_s = takes_s.map_or(FIRST_READING_S.min(delivery.elapsed_s), |takes_s| takes_s as u64);
@@ -145,7 +176,7 @@ impl Tracker {
         delivery.lacking = fleet - holding - silent;
         delivery.remaining_s = takes_s
             .map(|takes_s| if delivery.lacking == 0 { 0 } else { (takes_s - elapsed_s).ceil() as u64 });
-        let whole_s = |left_s| self.head_start_s + elapsed_s + left_s;
+        let whole_s = |left_s| done_s + left_s;
         delivery.remaining_range = (delivery.remaining_s.filter(|&left_s| left_s > 0))
             .map(|left_s| Range::under_way(radio.kind, whole_s(left_s as f64), left_s as f64));
         delivery.add(Point { at_s: delivery.elapsed_s, holding, running });

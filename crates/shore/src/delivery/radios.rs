@@ -29,9 +29,14 @@ pub(crate) fn as_one<'a>(
     };
     let counted = Vec::from_iter(radios.iter().filter(spans_the_fleet).map(|&(_, radio)| radio));
     let Some(&first) = counted.first() else { return radios[0].1 };
-    let time = |radio| by_airtime(radio, USUAL_HOPS.into(), USUAL_DELTA);
-    let speed: f64 = counted.iter().map(|&radio| time(first) / time(radio)).sum();
+    let speed: f64 = counted.iter().map(|&radio| speed_of(radio, first)).sum();
     Radio { bits_per_second: (first.bits_per_second as f64 * speed) as u64, ..first }
+}
+
+/// How many times as fast as on the `other` a delivery is on this radio.
+pub(crate) fn speed_of(radio: Radio, other: Radio) -> f64 {
+    let time = |radio| by_airtime(radio, USUAL_HOPS.into(), USUAL_DELTA);
+    time(other) / time(radio)
 }
 
 #[cfg(test)]

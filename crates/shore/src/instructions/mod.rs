@@ -17,10 +17,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_release::{BitSet, Hold, Instruction, Roster, Task};
 
-pub(crate) use self::{boat_logs::BoatLogs, holds::hold, numbers::Holds};
+pub(crate) use self::{
+    boat_logs::BoatLogs,
+    holds::hold,
+    numbers::{Holds, date_of_an_order, is_credible},
+};
 use self::{
     holds::{has_confirmed, latest_holds, left_s, spent_s},
-    numbers::date_of_an_order,
     turns::{Open, TURN_S, in_turn},
 };
 use crate::{

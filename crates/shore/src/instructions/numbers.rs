@@ -203,11 +203,11 @@ impl Holds {
 }
 
 /// An order's number is at least this, which as a rule is enough to pass those of a lost log.
-pub(super) fn date_of_an_order(cx: &Context) -> u32 {
+pub(crate) fn date_of_an_order(cx: &Context) -> u32 {
     cx.verdict_clock().0.min(CEILING)
 }
 
-pub(super) fn is_credible(cx: &Context, number: u32) -> bool {
+pub(crate) fn is_credible(cx: &Context, number: u32) -> bool {
     number <= cx.state.instructions.last_number().max(CEILING).saturating_add(LONGEST_STRIDE)
 }
 

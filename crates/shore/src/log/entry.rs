@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, Content, Hold, TrackName, Version};
+use driftnet_release::{Allowance, BitSet, BoatId, Content, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Counted, EntryId, OwnStage, Position, Runners, Sharing, State, Term};
 use crate::{
+    countdowns::Wait,
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
     orders::{Named, Picks, Plan, Role, Rollout, TokenHash},
@@ -181,6 +182,7 @@ pub enum AuditAction {
         number: u32,
         boats: BitSet,
     },
+    OrderedAir(OrderedAir),
     /// Nearly every boat in contact has said that it holds the release.
     Delivered {
         delta_bytes: u64,
@@ -222,6 +224,25 @@ pub enum AuditAction {
         /// The whole note: as text if it is text, and otherwise in hexadecimal.
         note: String,
     },
+}
+
+/// An order about the air, which replaces any with a lower number.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrderedAir {
+    pub number: u32,
+    pub allowance: Allowance,
+    pub length_s: u32,
+    /// When it ends by the wall clock.
+    pub until_unix_s: u64,
+    /// Shore has given the operator's order again by itself, since its number was used up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repeat: bool,
+}
+
+impl OrderedAir {
+    pub(crate) fn wait(&self) -> Wait {
+        Wait::Air { number: self.number, length_s: self.length_s }
+    }
 }
 
 /// The first entry of each volume but the first.
@@ -309,7 +330,13 @@ impl Entry {
         self.track == track
             || matches!(
                 self.action,
-                Amended { .. } | Declared { .. } | Restored | CaughtUp | Rejoined | Unreadable { .. }
+                Amended { .. }
+                    | Declared { .. }
+                    | Restored
+                    | CaughtUp
+                    | Rejoined
+                    | Unreadable { .. }
+                    | OrderedAir(_)
             )
     }
 

@@ -19,7 +19,7 @@ use driftnet_release::{Record, Verified};
 
 pub(crate) use self::state::{Clones, Counted, Exposures, OwnStage, Parting, Runners, StandingHold};
 pub use self::{
-    entry::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack},
+    entry::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack, OrderedAir},
     state::{History, PastRollback, Token},
 };
 pub(crate) use self::{

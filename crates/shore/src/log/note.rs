@@ -77,6 +77,7 @@ pub(crate) fn stand_in(action: &AuditAction) -> Option<AuditAction> {
     let what = match action {
         AuditAction::Alerted(Alert::Split) => "alert: some boats follow other amendments",
         AuditAction::Cleared(Alert::Split) => "alert over: some boats follow other amendments",
+        AuditAction::OrderedAir(_) => "gave an order about deliveries",
         AuditAction::Alerted(Alert::MaySwitchFails) => "alert: `may_switch` keeps failing on some boats",
         AuditAction::Cleared(Alert::MaySwitchFails) => "alert over: `may_switch` keeps failing on some boats",
         // That is what such a shore takes the signed record for.

@@ -15,7 +15,7 @@ mod wishes;
 
 use std::time::Duration;
 
-use driftnet_release::Version;
+use driftnet_release::{Allowance, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -59,6 +59,11 @@ pub enum Order {
     },
     /// Fetch the end of these boats' logs.
     Logs(Addressees),
+    /// Give deliveries this much of the air for this long, in place of any earlier such order.
+    Air {
+        allowance: Allowance,
+        length: Duration,
+    },
     MakeToken {
         name: String,
         role: Role,
@@ -93,6 +98,7 @@ impl Order {
             | Self::Vouch
             | Self::ResolveClone(_)
             | Self::Hold { .. }
+            | Self::Air { .. }
             | Self::Logs(_) => None,
         }
     }

@@ -64,6 +64,10 @@ pub enum Refusal {
     StagedAlready { version: Version, name: String },
     #[error("a hold from shore lasts 30 days at most; order a shorter one, and renew it")]
     LongHold,
+    #[error("an order about deliveries lasts from a second to a day; give it again to prolong it")]
+    BadAirOrderLength,
+    #[error("a cap on deliveries is from 20% to 99% of the air; to stop them, pause them")]
+    BadCap,
     #[error(
         "shore keeps at most {0} separate holds and requests for logs; an order with --all replaces them"
     )]

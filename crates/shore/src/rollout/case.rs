@@ -26,6 +26,8 @@ pub(super) struct Prospect {
     pub has_passed: bool,
     /// When the release was last seen to be on its way.
     pub in_transit_until: Clock,
+    /// When deliveries were last paused while a staged boat may have lacked the release.
+    pub paused_until: Clock,
 }
 
 /// The stages that added boats. An order to retry is signed as a stage too, and adds none.
@@ -69,6 +71,7 @@ impl Judging {
             now: track.cx.verdict_clock(),
             listening_since: track.cx.stage_clock.at_start(),
             in_transit_until: prospect.in_transit_until,
+            paused_until: prospect.paused_until,
             stages: &stages,
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
@@ -140,6 +143,13 @@ pub(super) fn holdback_is_over(track: TrackFacts, stage: &Stage) -> bool {
 pub(super) fn is_in_transit(track: TrackFacts, release: &Release, roster: &Roster) -> bool {
     let mut reports = roster.boats.iter().filter_map(|member| track.reports.current(member.id));
     track.cx.node.hears_a_transfer() && reports.all(|report| report.runs(release.version) == Runs::Older)
+}
+
+/// Whether deliveries are paused, and a boat of the stage has yet to say that it holds all that it needs.
+pub(super) fn is_withheld(track: TrackFacts, stage: &Stage, roster: &Roster) -> bool {
+    let holds_it = |it: &Report| it.state.newest >= stage.version && it.state.held_percent == 100;
+    let mut staged = roster.boats.iter().filter(|it| stage.includes(it.id));
+    track.cx.node.is_paused() && staged.any(|it| !track.reports.current(it.id).is_some_and(holds_it))
 }
 
 /// Silence is no all-clear, so a stage that has passed stays healthy only while most of its boats are heard.

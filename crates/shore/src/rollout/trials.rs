@@ -16,7 +16,7 @@ use driftnet_release::{
 
 use super::{
     audience,
-    case::{Prospect, holdback_is_over, is_about, is_in_transit},
+    case::{Prospect, holdback_is_over, is_about, is_in_transit, is_withheld},
 };
 use crate::{
     context::{Conclusion, TrackFacts},
@@ -199,11 +199,16 @@ impl Judging {
         } else {
             before.map(|before| before.prospect.in_transit_until).unwrap_or_default()
         };
+        let paused_until = match is_withheld(track, stage, roster) {
+            true => track.cx.verdict_clock(),
+            false => before.map(|before| before.prospect.paused_until).unwrap_or_default(),
+        };
         let prospect = Prospect {
             next_percent,
             is_gated,
             has_passed: was_healthy && next_percent.is_none(),
             in_transit_until,
+            paused_until,
         };
         let (answer, mut finding) = self.try_case(track, release, prospect, roster);
         let alarm = before.map_or(Alarm::after(in_log), |before| before.alarm);

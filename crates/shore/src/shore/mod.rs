@@ -26,6 +26,7 @@ use driftnet_release::{BoatId, Report, Signature, Stage, TrackName};
 use driftnet_store::{Contents, Place};
 
 use crate::{
+    air_orders::AirOrders,
     alerts::FleetTroubles,
     cluster::Cluster,
     context::{Context, TrackFacts},
@@ -56,6 +57,7 @@ pub struct Shore {
     recovery: Recovery,
     lists: MissingLists,
     holds: Holds,
+    air_orders: AirOrders,
     boat_logs: BoatLogs,
     historian: Historian,
     fleet_troubles: FleetTroubles,
@@ -88,6 +90,7 @@ impl Shore {
             recovery,
             lists: MissingLists::new(now, cx.node.boot()),
             holds: Holds::default(),
+            air_orders: AirOrders::new(&cx),
             boat_logs: BoatLogs::default(),
             historian: Historian::default(),
             fleet_troubles: FleetTroubles::default(),

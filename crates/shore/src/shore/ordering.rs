@@ -167,7 +167,7 @@ impl Shore {
         self.follow_tracks();
         self.desk.check_caller(&self.cx, ticket)?;
         let order = Decider::new(&self.cx, &self.tracks[name]).check(self.desk.queue.get(ticket))?;
-        if matches!(order, Some(Order::Hold { .. } | Order::Logs(_))) {
+        if matches!(order, Some(Order::Hold { .. } | Order::Logs(_) | Order::Air { .. })) {
             self.signing.check_lists_can_carry(&self.cx)?;
         }
         Ok((name, order))

@@ -5,6 +5,7 @@ use driftnet_release::{Stage, TrackName, Version};
 
 use super::Shore;
 use crate::{
+    air_orders,
     backhaul::Body,
     cluster::Cluster,
     lists,
@@ -59,7 +60,7 @@ impl Shore {
                 self.steer(track);
                 self.cx.node.is_saving() || !self.may_steer()
             });
-            if has_watched && !is_busy {
+            if has_watched && !is_busy && !self.give_the_air_order_again() {
                 self.give_a_hold_again();
             }
         }
@@ -89,6 +90,11 @@ impl Shore {
         } else if self.is_in_charge() {
             let (key, shores) =
                 (self.signing.list_key(&self.cx), self.cluster.as_ref().map_or(1, Cluster::count));
+            if let Some((edition, key)) =
+                air_orders::edition_due(&self.tracks.facts(&self.cx)).zip(key.clone())
+            {
+                air_orders::sign(&mut self.cx, edition, key);
+            }
             self.lists.sign_if_due(
                 &mut self.cx,
                 &mut self.tracks,
@@ -269,6 +275,13 @@ impl Shore {
         let ticket = self.cx.node.ticket();
         self.issue(record, Author::Shore, ticket);
         true
+    }
+
+    /// Call only while nothing is being saved, and shore may steer. Returns whether that was due.
+    fn give_the_air_order_again(&mut self) -> bool {
+        let main = self.facts(TrackName::DEFAULT);
+        let again = self.air_orders.to_give_again(&self.cx).map(|action| main.conclusion(action));
+        self.conclude(TrackName::DEFAULT, again)
     }
 
     /// Call only while nothing is being saved, and shore may steer.

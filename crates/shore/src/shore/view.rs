@@ -8,6 +8,7 @@ use driftnet_release::{
 
 use super::Shore;
 use crate::{
+    air_orders,
     alerts::{self, Causes},
     cluster::Cluster,
     context::{Context, TrackFacts},
@@ -97,6 +98,7 @@ impl Shore {
             trial,
             delivery: own.delivery().cloned(),
             radios_as_one: own.radios_as_one(cx),
+            air_order: air_orders::shown(&self.tracks.facts(cx)),
             boats: boats.collect(),
             revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
             shores: self.cluster.as_ref().map_or_else(Vec::new, |it| it.shores(cx, &self.signing, name, now)),

@@ -100,7 +100,7 @@ impl Signing {
         }
     }
 
-    /// Holds and requests for logs travel only in signed lists, so some shore must be able to sign those.
+    /// Holds, requests for logs and orders about the air need the key that signs lists, so some shore must have that.
     pub fn check_lists_can_carry(&mut self, cx: &Context) -> Result<(), Refusal> {
         if cx.second_shore.is_running() && cx.second_shore.leads() {
             return Err(Refusal::StandingBy);

@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Displaced, ShoreView};
+use super::{AirOrderView, Displaced, ShoreView};
 use crate::{
     delivery::Delivery,
     findings::{Alert, Finding, Unproven},
@@ -42,6 +42,8 @@ pub struct FleetView {
     /// that span the fleet. Forecasts go by it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub radios_as_one: Option<Radio>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub air_order: Option<AirOrderView>,
     /// Every boat that runs the track, or has lost its label and may still run a rolled-back version of it.
     pub boats: Vec<BoatView>,
     /// The revoked boats that may still run a rolled-back version. Shore takes no report from them.

@@ -1,11 +1,13 @@
 //! What shore shows to its driver and to the operator's tools.
 
+mod air_order;
 mod event;
 mod fleet;
 mod shores;
 mod stand_ins;
 
 pub use self::{
+    air_order::AirOrderView,
     event::{BoatLog, Event},
     fleet::{BoatView, FleetView, HoldOrder, HoldView, TrialView},
     shores::ShoreView,

@@ -15,6 +15,7 @@ pub struct Fleet {
     pub sample_every_s: u32,
     pub next_size: Option<usize>,
     pub in_transit_until: Clock,
+    pub paused_until: Clock,
     pub has_passed: bool,
     /// Whether boats that are staged wait for [`Fleet::let_switch`].
     pub has_may_switch: bool,
@@ -86,6 +87,7 @@ impl Fleet {
             held_before: Vec::new(),
             positions: Vec::new(),
             in_transit_until: Clock::default(),
+            paused_until: Clock::default(),
             stages: Vec::new(),
             boats,
             shortfalls: RefCell::default(),
@@ -172,6 +174,7 @@ impl Fleet {
             now: Clock(self.now),
             listening_since: Clock(START),
             in_transit_until: self.in_transit_until,
+            paused_until: self.paused_until,
             stages: &self.views(),
             newer: &[],
             newer_rolled_back: &[],

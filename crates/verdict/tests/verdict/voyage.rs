@@ -141,6 +141,7 @@ impl Voyage {
             now: Clock(self.now),
             listening_since: Clock(START),
             in_transit_until: Clock::default(),
+            paused_until: Clock::default(),
             stages: &self.views(|it| it == version),
             newer: &self.views(|it| it > version && !self.rolled_back.contains(&it)),
             newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),

@@ -20,7 +20,7 @@ function chart({ points, elapsed_s, lacking, remaining_s }, boats, size) {
 
 const plot = shape("svg", { role: "img", "aria-label": "Boats that hold and run the release, over time" });
 const heading = el("div");
-$("#delivery").append(heading, plot);
+$("#delivery").prepend(heading, plot);
 
 export function showDelivery({ arrival, delivery, boats }) {
   if (!arrival || boats.length === 0) {

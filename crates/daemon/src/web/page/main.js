@@ -1,6 +1,7 @@
 // Asks shore for its overview once a second, and hands it to each panel. The panels only draw: shore decides what each
 // one says, and which orders are on offer.
 
+import { showAirOffers, withdrawAirOffers } from "./air.js";
 import { showBoats } from "./boats.js";
 import { $, TIME, TRACK_QUERY, count, dot, el, fill, prose, sentence, span } from "./common.js";
 import { keepingAim } from "./covers.js";
@@ -73,6 +74,8 @@ async function ask() {
 function show({ fleet, mayOrder, refusal, needsToken, trouble = "shore does not answer" }) {
   if (fleet || refusal) askForToken(Boolean(needsToken));
   document.body.classList.toggle("stale", !fleet);
+  if (fleet && mayOrder) showAirOffers(fleet);
+  else withdrawAirOffers();
   if (!fleet) {
     const age = shownAt ? `. This picture is ${span((Date.now() - shownAt) / 1000)} old` : "";
     showLink("trouble", refusal ? prose(sentence(refusal)) : prose(`${sentence(trouble)}${age}`));

@@ -42,7 +42,7 @@ async function send(order) {
 /** Each order has a line of its own, since answers can come in any order. */
 function tell({ label, version }, tone, text) {
   const at = Date.now();
-  const line = el(`p.${tone}`, el("time.faint", `${TIME.format(at)}, version ${version}. `), el("b", `${label}: `), el("span", prose(text)));
+  const line = el(`p.${tone}`, el("time.faint", `${TIME.format(at)}${version ? `, version ${version}` : ""}. `), el("b", `${label}: `), el("span", prose(text)));
   Object.assign(line, { version, at });
   $("#outcomes").prepend(line);
   [...$("#outcomes").children].slice(OUTCOMES_SHOWN).forEach((old) => old.remove());
@@ -50,13 +50,14 @@ function tell({ label, version }, tone, text) {
 }
 
 export function dropOldOutcomes({ headline, recall }) {
-  const isOld = ({ version, at }) => ![headline.version, recall?.version].includes(version) && Date.now() - at > OUTCOME_LEAST_MS;
+  const isOld = ({ version, at }) => !(version && [headline.version, recall?.version].includes(version)) && Date.now() - at > OUTCOME_LEAST_MS;
   [...$("#outcomes").children].filter(isOld).forEach((old) => old.remove());
 }
 
-function confirmFirst(offer) {
+/** An offer with no version is for the whole fleet, and stands whatever becomes of a rollout. */
+export function confirmFirst(offer) {
   const { label, tone, question, consequence, warning } = (asked = offer);
-  fill($("dialog h2"), onTrack, question);
+  fill($("dialog h2"), offer.version && onTrack, question);
   fill($("#consequence"), prose(consequence));
   fill($("#warning"), warning);
   Object.assign($("#confirm"), { textContent: label, className: tone ?? "" });
@@ -84,7 +85,7 @@ async function confirm(event) {
 
 export function showOffers({ offers, track, tracks }) {
   [offered, onTrack] = [offers, tracks.length > 1 ? `Track ${track}: ` : ""];
-  if (asked && !offers.some((offer) => JSON.stringify(offer) === JSON.stringify(asked))) {
+  if (asked?.version && !offers.some((offer) => JSON.stringify(offer) === JSON.stringify(asked))) {
     tell(close(), "trouble", "Not sent. The rollout or its verdict changed while the question was open.");
   }
   fill($("#orders"), offers.map((offer) => button({ meaning: meaningOf(offer), slot: slotOf(offer) }, offer.tone, offer.label)));

@@ -18,7 +18,7 @@ use crate::web::{
 const JSON: &str = "application/json";
 const SCRIPT: &str = "text/javascript";
 /// The path, type and text of each file. None says anything about the fleet.
-pub const PAGE: [(&str, &str, &str); 17] = [
+pub const PAGE: [(&str, &str, &str); 18] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/style.css", "text/css", include_str!("../page/style.css")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
@@ -34,6 +34,7 @@ pub const PAGE: [(&str, &str, &str); 17] = [
     ("/positions.js", SCRIPT, include_str!("../page/positions.js")),
     ("/layout.js", SCRIPT, include_str!("../page/layout.js")),
     ("/delivery.js", SCRIPT, include_str!("../page/delivery.js")),
+    ("/air.js", SCRIPT, include_str!("../page/air.js")),
     ("/boats.js", SCRIPT, include_str!("../page/boats.js")),
     ("/history.js", SCRIPT, include_str!("../page/history.js")),
 ];

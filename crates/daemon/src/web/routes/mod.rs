@@ -6,6 +6,7 @@
 mod boats;
 mod control;
 mod dashboard;
+mod deliveries;
 mod history;
 mod orders;
 mod status;
@@ -76,6 +77,7 @@ pub fn all() -> Router<Site> {
         .routes(routes!(boats::ask_for_logs))
         .routes(routes!(boats::log))
         .routes(routes!(history::history))
+        .routes(routes!(deliveries::order))
         .routes(routes!(orders::test_notify))
         .routes(routes!(transfers::export))
         .routes(routes!(transfers::records))

@@ -13,9 +13,10 @@ use driftnet_control::{
         options::{PlanArgs, StagingArgs},
         rollback::unless_shared,
     },
+    status::air_order::ALL_AIR_WARNING,
 };
 use driftnet_node::LedgerError;
-use driftnet_release::Version;
+use driftnet_release::{Allowance, Version};
 use driftnet_shore::Order;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema, openapi};
@@ -185,10 +186,13 @@ pub struct Nothing {}
 pub async fn obey(holder: &Holder, order: Order) -> Answer {
     let (version, is_rollback) = (order.version(), matches!(order, Order::Abort(_)));
     let obeyed = holder.ask(lane(&order), move |shore| {
+        let takes_all_the_air = matches!(order, Order::Air { allowance: Allowance::All, .. });
         let is_beginning = matches!(order, Order::Begin(..));
         let (fleet, synced) = or_not_found(shore, version, shore.put_in_force(order))?;
         let warning = if is_beginning && fleet.rollout.is_some_and(|it| it.paused) {
             Some("Warning: the version stays paused until it is resumed.")
+        } else if takes_all_the_air {
+            Some(ALL_AIR_WARNING)
         } else {
             is_rollback.then(|| unless_shared(shore, &synced)).flatten()
         };

@@ -64,13 +64,6 @@ pub struct YieldStatus {
     pub long_spells: bool,
 }
 
-impl YieldStatus {
-    /// The radio as a forecast should take it: yielding slows a delivery about as a cap of the same share does.
-    pub fn leaves(&self, radio: Radio) -> Radio {
-        Radio { share: (radio.share * self.share).max(driftnet_base::LEAST_SHARE), ..radio }
-    }
-}
-
 pub(crate) struct Yielding {
     radio: Radio,
     pub stated: OtherTraffic,

@@ -33,7 +33,7 @@ use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
 pub use self::{releases::PastRollback, tokens::Token};
-use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, Position, Revision};
+use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, OrderedAir, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
     findings::WithoutFallback,
@@ -74,6 +74,9 @@ pub(crate) struct State {
     pub restores: BTreeSet<EntryId>,
     #[serde(skip_serializing_if = "Clones::is_unused")]
     pub clones: Clones,
+    /// The latest order about the air, which holds for every track.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub air_order: Option<OrderedAir>,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -132,6 +135,9 @@ impl State {
             self.note_parting(boat);
         }
         self.instructions.apply(entry);
+        if let AuditAction::OrderedAir(order) = entry.action {
+            self.air_order = self.air_order.filter(|it| it.number > order.number).or(Some(order));
+        }
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
@@ -259,6 +265,7 @@ impl State {
     fn take_in(&mut self, snapshot: &Self, at: Position) {
         let steering = self.steering.merged_with(&snapshot.steering);
         let restores = &self.restores | &snapshot.restores;
+        let air_order = self.air_order.into_iter().chain(snapshot.air_order).max_by_key(|it| it.number);
         let mut tokens = self.tokens.merged_with(&snapshot.tokens, at);
         // Only a side that knows of every restore can say that a token is not suspended.
         let informed = [snapshot, &*self].map(|it| (it.restores == restores).then_some(&it.tokens.valid));
@@ -274,7 +281,7 @@ impl State {
             *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
         }
         self.steering = steering;
-        (self.tokens, self.restores) = (tokens, restores);
+        (self.tokens, self.restores, self.air_order) = (tokens, restores, air_order);
         for (track, steering) in of_tracks {
             self.tracks.entry(track).or_default().steering = steering;
         }
