@@ -71,6 +71,7 @@ impl Station {
             is_inherited: false,
             only_relays: false,
             highest_start: None,
+            journal: None,
             service: None,
             short_starts: 0,
             is_planned_start: false,
