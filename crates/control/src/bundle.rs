@@ -292,6 +292,15 @@ impl<R: Read> BundleReader<R> {
     }
 }
 
+/// Adds the records to the ledgers. Returns those that were new to them, and that they have kept.
+pub fn news(ledgers: &mut Ledgers, mut records: Vec<Verified<Record>>) -> Vec<Verified<Record>> {
+    let all = records.clone();
+    records.retain(|it| ledgers.record(it.id.into()).is_none());
+    ledgers.import(all);
+    records.retain(|it| ledgers.record(it.id.into()).is_some());
+    records
+}
+
 /// Reads a bundle up to its first delta or its end, and returns whether it has a delta. Nothing is verified.
 pub fn has_a_delta(mut input: impl Read) -> Result<bool> {
     read(&mut input, LABEL.len())?;

@@ -103,6 +103,16 @@ fn and_those_seeds_have_clones_and_copied_data_folders() {
 }
 
 #[test]
+fn when_two_people_are_required() {
+    let seeds = swarm::TWO_PEOPLE.start..swarm::TWO_PEOPLE.start + 30;
+    let drawn = swarm::drawn(seeds.clone()).unwrap();
+    for (heading, what) in [("fleets", "tracks"), ("fleets", "several shores"), ("events", "overreach")] {
+        assert!(drawn.count(heading, what) >= 5, "{what}:\n{drawn}");
+    }
+    play(seeds);
+}
+
+#[test]
 fn when_boats_wait_for_a_safe_moment() {
     let seeds = swarm::MOMENTS.start..swarm::MOMENTS.start + 40;
     let drawn = swarm::drawn(seeds.clone()).unwrap();

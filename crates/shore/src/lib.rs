@@ -88,6 +88,6 @@ pub use self::{
     timers::WITNESS_TIMEOUT,
     view::{
         AirOrderView, BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, ShoreView,
-        TrialView,
+        TrialView, Unapproved,
     },
 };

@@ -24,8 +24,9 @@ use crate::{api::TokenSecret, client::Client, status::words::shown};
 pub struct NewToken {
     /// The name that the audit log will give, such as nightly-ci or ana
     name: String,
-    /// `view` looks, `release` also publishes, stages and rolls back, and `admin` also manages tokens and keys
-    #[arg(long, value_name = "view|release|admin")]
+    /// `view` looks. `publish` and `approve` also do just that. `release` does both, stages and rolls back. `admin` also
+    /// manages tokens and keys
+    #[arg(long, value_name = "view|publish|approve|release|admin")]
     #[schema(schema_with = role_schema)]
     role: Role,
 }
@@ -63,7 +64,7 @@ pub struct Revoked {
 }
 
 fn role_schema() -> ObjectBuilder {
-    let roles = [Role::View, Role::Release, Role::Admin].map(|role| role.to_string());
+    let roles = Role::ALL.map(|role| role.to_string());
     ObjectBuilder::new().schema_type(Type::String).enum_values(Some(roles))
 }
 

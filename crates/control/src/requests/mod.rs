@@ -79,7 +79,11 @@ impl Request {
         match self {
             Self::About | Self::Status | Self::Records | Self::Outline | Self::History(_) => Some(Role::View),
             Self::Submit | Self::Delta(_) | Self::Model(_) | Self::FileList(_) | Self::Doubt(_) => {
-                Some(Role::Release)
+                Some(Role::Publish)
+            }
+            // To pass a gate is to approve.
+            Self::Order(Order::Approve(..) | Order::Promote(_) | Order::PromoteAsShown(_)) => {
+                Some(Role::Approve)
             }
             Self::Order(Order::Air { allowance: Allowance::All, .. }) => Some(Role::Admin),
             Self::Order(
@@ -87,8 +91,6 @@ impl Request {
                 | Order::Begin(..)
                 | Order::Pause(_)
                 | Order::Resume(_)
-                | Order::Promote(_)
-                | Order::PromoteAsShown(_)
                 | Order::Abort(_)
                 | Order::Retry(..)
                 | Order::Hold { .. }
@@ -101,7 +103,7 @@ impl Request {
                 Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens | Order::Vouch,
             ) => Some(Role::Admin),
             Self::Order(Order::ResolveClone(_)) => Some(Role::Admin),
-            Self::Order(Order::Waive(..)) => Some(Role::Admin),
+            Self::Order(Order::Waive(..) | Order::RequireTwoPeople(_)) => Some(Role::Admin),
             Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,

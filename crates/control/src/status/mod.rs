@@ -1,6 +1,7 @@
 //! A station's status. At shore, [`Overview`] says what the fleet's state means, and everything else lays that out.
 
 pub mod air_order;
+pub mod approval;
 mod arrival;
 mod boats;
 pub mod diagnosis;

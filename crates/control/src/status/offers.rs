@@ -6,10 +6,11 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
 use driftnet_release::verdict::cohort_size;
-use driftnet_shore::{Alert, Order, Rollout, Shown, Unproven};
+use driftnet_shore::{Alert, HoldBack, Order, Plan, Rollout, Shown, Unproven};
 use serde::Serialize;
 
 use super::{
+    approval,
     headline::is_fallback,
     no_model,
     overview::{Facts, Tone},
@@ -37,9 +38,11 @@ pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
         let staged = facts.live_release(rollout.version).map_or(0.0, |release| release.staged_percent);
         let next = rollout.plan.stages.iter().copied().find(|&percent| percent > staged);
         offers.push(if rollout.paused { resume(rollout, staged, next) } else { pause(rollout.version) });
-        let next = next.filter(|_| is_current && facts.fleet.recovered);
+        let is_approved = facts.fleet.unapproved.iter().all(|it| it.version != rollout.version);
+        let next = next.filter(|_| is_current && facts.fleet.recovered && is_approved);
         offers.extend(next.map(|next| promote(facts, rollout.version, next)));
     }
+    offers.extend(approve(facts).filter(|_| is_current && facts.fleet.recovered));
     offers.extend(waive(facts).filter(|_| is_current && facts.fleet.recovered));
     offers.extend(rollbacks(facts, subject.version, is_current));
     offers
@@ -92,6 +95,27 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
         warning: None,
         order: Order::PromoteAsShown(Shown { version, percent, verdict }),
     }
+}
+
+/// With the plan that the version has, or else the usual one. The order names every setting, so it is just what was shown.
+fn approve(facts: &Facts) -> Option<Offer> {
+    let unapproved = facts.fleet.unapproved.first()?;
+    let (version, usual) =
+        (unapproved.version, Plan { hold_back: Some(HoldBack::default()), ..Plan::default() });
+    let plan = facts.fleet.rollout_of(version).map_or(usual, |it| it.plan.clone());
+    Some(Offer {
+        version,
+        label: format!("Approve version {version}"),
+        tone: None,
+        question: format!("Approve version {version}, and roll it out?"),
+        consequence: format!(
+            "{} The plan: {}. `driftnet approve` takes any other.",
+            approval::about(unapproved),
+            approval::plan(&plan)
+        ),
+        warning: Some("Compare the digest with that of the model which you have reviewed."),
+        order: Order::Approve(unapproved.digest.clone(), Order::Begin(version, plan).into()),
+    })
 }
 
 /// A boat whose command says no has a reason, so only those on which it keeps failing are offered.

@@ -29,7 +29,7 @@ pub struct Overview<'a> {
     pub shores: Vec<String>,
     /// A line for each radio, if any boat has several.
     pub radios: Vec<String>,
-    /// Sentences on shore's order about the air, its holds, the logs that it awaits, and the boats that wait for a safe moment.
+    /// Sentences on shore's order about the air, its holds, the logs that it awaits, and what waits for a safe moment or approval.
     pub instructions: Vec<String>,
     /// The newest rollback, until the fleet is sent on to a newer version.
     pub recall: Option<Recall>,
@@ -116,7 +116,12 @@ impl<'a> Overview<'a> {
             may_be_old: fleet.may_be_old.is_some(),
             shores: super::shores::lines(fleet),
             radios: super::radios::lines_of_fleet(fleet),
-            instructions: [super::instructions::lines(fleet), super::moment::lines(fleet)].concat(),
+            instructions: [
+                super::instructions::lines(fleet),
+                super::moment::lines(fleet),
+                super::approval::lines(fleet),
+            ]
+            .concat(),
             headline: Headline::new(&facts, subject),
             progress: headline::progress(&facts),
             verdict,

@@ -28,7 +28,8 @@ pub fn on_track(track: TrackName, text: &str) -> String {
 /// The action, followed by the name of whoever ordered it.
 pub fn entry(entry: &Entry) -> String {
     let who = entry.who.as_ref().map(|who| format!(" ({})", escape_bidi(who)));
-    super::held_back::with_action(entry) + &who.unwrap_or_default()
+    let approved = entry.approved.as_ref().map(|digest| format!("; approved, for the digest {digest}"));
+    super::held_back::with_action(entry) + &approved.unwrap_or_default() + &who.unwrap_or_default()
 }
 
 /// The version that an entry is about. Any other entry is stored with whichever version was then the newest.
@@ -93,6 +94,10 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::TokenMade { name, role, .. } => format!("{role} token {name} made"),
         AuditAction::TokenRevoked { name, .. } => format!("token {name} revoked"),
         AuditAction::TokensConfirmed { .. } => "the tokens from before the restore confirmed".into(),
+        AuditAction::TwoPeople { is_required: true } => {
+            "from now on, a second person must approve each version".into()
+        }
+        AuditAction::TwoPeople { is_required: false } => "versions need no approval any more".into(),
         AuditAction::Paused => "rollout paused".into(),
         AuditAction::Resumed => "rollout resumed".into(),
         AuditAction::Judged { percent, finding } => {

@@ -341,6 +341,7 @@ mod tests {
             action,
             scores: Default::default(),
             held_back: None,
+            approved: None,
             who: Default::default(),
             basis: Default::default(),
         };
@@ -398,6 +399,8 @@ mod tests {
             unlogged_rollbacks: Vec::new(),
             labelled: Vec::new(),
             audit,
+            needs_two_people: false,
+            unapproved: Vec::new(),
             displaced: Vec::new(),
         }
     }

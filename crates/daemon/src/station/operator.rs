@@ -43,6 +43,7 @@ impl Operator {
     pub fn share_tokens(&self, node: &Station) {
         node.tokens().into_iter().for_each(|tokens| self.access.update(tokens, node.takes_tokens()));
         self.access.set_awaited_witnesses(node.awaited_witnesses());
+        self.access.set_needs_two_people(node.needs_two_people());
     }
 
     pub fn serve(

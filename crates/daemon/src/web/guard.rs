@@ -84,7 +84,7 @@ async fn admit(door: Door, access: &Access, mut request: Request, next: Next) ->
     if let (Some(Who::Token(hash)), Some(ShownToken(shown))) = (&who, request.extensions().get()) {
         shown.get_or_init(|| hash.clone());
     }
-    let may_order = who.as_ref().is_some_and(|who| access.permit(who, Some(Role::Release)).is_ok());
+    let may_order = who.as_ref().is_some_and(|who| access.permit(who, Some(Role::Approve)).is_ok());
     request.extensions_mut().insert(Visitor { is_plain: matches!(door, Door::Plain(_)), who });
     Ok(([(MAY_ORDER, may_order.to_string())], panics::contain_future(next.run(request)).await?)
         .into_response())

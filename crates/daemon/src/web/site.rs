@@ -131,7 +131,7 @@ macro_rules! holders_by_role {
     )*};
 }
 
-holders_by_role!(MayView => View, MayRelease => Release, MayAdminister => Admin);
+holders_by_role!(MayView => View, MayPublish => Publish, MayApprove => Approve, MayRelease => Release, MayAdminister => Admin);
 
 /// Admits whoever may see the dashboard, to a route that reads its query itself.
 pub struct MayLook(pub Holder);

@@ -26,6 +26,7 @@ use serde_json::json;
 
 use super::{
     ClientArgs, Format,
+    contents::Contents,
     terminal::{bar, busy},
 };
 
@@ -38,20 +39,28 @@ pub struct Import {
     /// Go ahead even if it withdraws more than `rotate --withdraw` named, because its export lacked a release
     #[arg(long, requires = "withdraw")]
     withdraw_unnamed: bool,
+    /// Verify the file and list what it would bring, but do not hand it in
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     pub(super) station: ClientArgs,
 }
 
 impl Import {
     pub fn run(self, format: Format) -> Result<()> {
-        self.import().with_context(|| format!("cannot import {}", self.file.display()))?;
+        if let Some(contents) =
+            self.import().with_context(|| format!("cannot import {}", self.file.display()))?
+        {
+            return format.print(&contents);
+        }
         format.tell(
             json!({ "imported": self.file.to_string_lossy() }),
             "The station has saved it, and is passing it on.",
         )
     }
 
-    fn import(&self) -> Result<()> {
+    /// Returns the contents after a dry run.
+    fn import(&self) -> Result<Option<Contents>> {
         let station = self.station.client()?;
         let before = station.outlines()?;
         let (trust, from_the_root) = (before.trust().clone(), roots_records(&before));
@@ -87,6 +96,12 @@ impl Import {
         if rotates && !is_from_a_station {
             ensure_shore_can_sign(&station.about()?, &after)?;
         }
+        if self.dry_run {
+            let before = station.ledgers()?;
+            let after = open(rewound(&file)?, Some(&before))?.merge_into(Some(station.ledgers()?))?;
+            let needs_two_people = station.status()?.fleet.is_some_and(|it| it.needs_two_people);
+            return Ok(Some(Contents::new(&before, &after, needs_two_people)));
+        }
         let staged = if rotates { station.every_status()? } else { Vec::new() };
         let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);
         let synced = if roots_records(&after) == from_the_root {
@@ -95,7 +110,7 @@ impl Import {
             station.amend(bundle)
         };
         if synced.as_ref().is_err_and(|error| !Client::is_unsynced(error)) {
-            return synced;
+            return synced.map(|()| None);
         }
         if let Some(release) =
             published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))
@@ -112,7 +127,7 @@ impl Import {
         }
         let boat = station.every_status().into_iter().flatten().filter(|it| it.fleet.is_none() && has_deltas);
         boat.for_each(|track| warn_of_a_gap(&track.status));
-        synced
+        synced.map(|()| None)
     }
 }
 

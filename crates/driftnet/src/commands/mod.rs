@@ -2,12 +2,14 @@
 
 mod addressees;
 mod amend;
+mod approve;
 mod backup;
 mod base;
 mod carry;
 mod certify;
 mod client_args;
 mod clutter;
+mod contents;
 mod deliveries;
 mod enrol;
 mod evidence;
@@ -109,6 +111,10 @@ enum Command {
     Rollout(rollout::Rollout),
     /// Let a share of the fleet run a version. Shore watches it, but goes no further
     Stage(stage::Stage),
+    /// As someone who did not publish it, approve a version and its plan. Shore then rolls it out
+    Approve(approve::Approve),
+    /// Say whether each version needs such an approval
+    TwoPeople(approve::TwoPeople),
     /// Forbid a version for good, and return its boats to their last good one
     Rollback(stage::Rollback),
     /// Order boats to try once more a version that they could not load
@@ -185,6 +191,7 @@ impl Command {
             Self::Token(token) => Some(&token.station().local),
             Self::Deliveries(order) => Some(&order.parts().2.station.local),
             Self::ResolveClone(resolve) => Some(&resolve.station.local),
+            Self::TwoPeople(rule) => Some(&rule.station.local),
             Self::Import(import) => Some(&import.station.local),
             Self::Backup(backup) => Some(&backup.station.local),
             _ => None,
@@ -214,6 +221,8 @@ impl Cli {
             Command::Publish(command) => command.run(format),
             Command::Rollout(command) => return command.run(format),
             Command::Stage(command) => command.run(format),
+            Command::Approve(command) => command.run(format),
+            Command::TwoPeople(command) => command.run(format),
             Command::Rollback(command) => command.run(format),
             Command::Retry(command) => command.run(format),
             Command::Waive(command) => command.run(format),

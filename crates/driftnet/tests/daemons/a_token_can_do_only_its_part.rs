@@ -15,7 +15,7 @@ fn the_role_is_checked_before_anything_is_parsed() {
     for (path, methods) in description["paths"].as_object().unwrap() {
         for (method, operation) in methods.as_object().unwrap() {
             let holder = match operation["summary"].as_str().unwrap().rsplit_once("Role: ") {
-                Some((_, "release.")) => &viewer,
+                Some((_, "publish." | "approve." | "release.")) => &viewer,
                 Some((_, "admin.")) => &releaser,
                 _ => continue,
             };

@@ -1,5 +1,6 @@
 //! Small fleets of real daemons, run through the shipped binary alone. One test program, so that it is linked once.
 
+mod a_version_needs_two_people;
 mod api;
 mod browser;
 mod faulty_disk;

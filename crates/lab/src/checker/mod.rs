@@ -3,6 +3,7 @@
 
 mod air_orders;
 mod alone;
+mod approvals;
 mod clones;
 mod disk;
 mod fallback;
@@ -20,6 +21,7 @@ use std::{collections::BTreeSet, fmt};
 use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
+pub use self::approvals::OVERREACH;
 pub(crate) use self::{
     alone::was_alone,
     disk::SAYS_WITHIN,
@@ -54,6 +56,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
     let mut violations: Vec<_> =
         tracks.into_iter().flat_map(|track| check_track(track, &of_track(history, track))).collect();
     violations.extend(air_orders::check(history));
+    violations.extend(approvals::check(history));
     violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     violations
 }

@@ -170,6 +170,13 @@ impl Director<'_> {
                 chosen.iter().try_for_each(|&at| fleet.set_reply(at, reply))?;
                 Happening::MaySwitch { reply }
             }
+            Action::TwoPeople {} => {
+                let given = self.give(index, fleet)?;
+                return fleet.instruct(given, Order::RequireTwoPeople(true));
+            }
+            Action::Overreach { version } => {
+                return self.scenario.chart.shores().try_for_each(|shore| fleet.overreach(shore, version));
+            }
             Action::Waive { version, .. } => {
                 let order = Order::Waive(driftnet_release::Version(version), self.addressees(&chosen)?.names);
                 let given = self.give(index, fleet)?;

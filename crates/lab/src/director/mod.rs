@@ -82,6 +82,12 @@ pub trait Fleet {
         bail!("no host can reach another's detectors")
     }
 
+    /// Gives the publisher's own orders to stage the version to [`OVERREACH`](crate::checker::OVERREACH). Their answers
+    /// are ignored, since the history shows what came of them.
+    fn overreach(&mut self, _via: Station, _version: Version) -> Result<()> {
+        bail!("only `sim` tells people apart")
+    }
+
     /// Sets what the boat's `may_switch` command does from now on.
     fn set_reply(&mut self, _boat: Station, _reply: Reply) -> Result<()> {
         bail!("only in `sim` have boats a `may_switch` command")

@@ -143,6 +143,7 @@ fn has_whole_log(view: &FleetView) -> bool {
 
 fn tells_of(entry: &Entry, order: &Action) -> bool {
     let version = match (&entry.action, order) {
+        (AuditAction::TwoPeople { .. }, Action::TwoPeople {}) => return true,
         (AuditAction::Published { .. }, Action::Publish(release)) => release.version,
         (AuditAction::Began(_), Action::Rollout { version, .. })
         | (AuditAction::Waived { .. }, Action::Waive { version, .. })

@@ -221,6 +221,12 @@ pub enum Action {
         boats: Boats,
         reply: Reply,
     },
+    /// If a scenario has this event, a second person gives each of its stages and rollouts.
+    TwoPeople {},
+    /// The version's publisher tries each way to stage it alone.
+    Overreach {
+        version: Version,
+    },
     Waive {
         version: Version,
         boats: Boats,
@@ -330,6 +336,8 @@ impl Action {
             | Self::Rollback { .. }
             | Self::Deliveries { .. }
             | Self::Rotate {}
+            | Self::TwoPeople {}
+            | Self::Overreach { .. }
             | Self::Vouch {} => None,
             Self::Heal { boats, .. }
             | Self::HealBackhaul { boats }

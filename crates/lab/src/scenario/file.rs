@@ -108,6 +108,7 @@ impl Scenario {
                 ensure!((-1.0..=1.0).contains(by), "by must be from -1 to 1, since scores are from 0 to 1");
                 boats.iter().try_for_each(|boats| self.check_boats(boats, earlier))
             }
+            Action::Overreach { version } => self.check_version(*version),
             Action::Waive { version, boats, .. } => {
                 self.check_version(*version)?;
                 self.check_boats(boats, earlier)

@@ -17,6 +17,8 @@ use crate::{
 pub(super) enum Errand {
     Submit(BundlePart),
     Order(TrackName, Order),
+    /// An order that should be refused.
+    Overreach(TrackName, Order),
 }
 
 impl Errand {
@@ -64,6 +66,10 @@ impl Errands {
                 }
                 Errand::Submit(bundle) => self.open[at].ticket = Some(station.submit(time, bundle)),
                 Errand::Order(track, order) => {
+                    let who = matches!(order, Order::Approve(..)).then(|| "token second".into());
+                    self.open[at].ticket = Some(station.order_as(time, track, order, who))
+                }
+                Errand::Overreach(track, order) => {
                     self.open[at].ticket = Some(station.order_as(time, track, order, None))
                 }
             }
@@ -86,6 +92,7 @@ impl Errands {
         let refused = errand.publishes().filter(|_| matches!(answer, Answer::Refused(_)));
         match (given, answer) {
             (Some(given), answer) => self.answers.push((now, given, answer)),
+            (None, _) if matches!(errand, Errand::Overreach(..)) => {}
             (None, Answer::Refused(why)) => self.refusals.push(why),
             (None, _) => {}
         }

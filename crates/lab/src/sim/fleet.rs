@@ -24,6 +24,7 @@ use super::{
     world::World,
 };
 use crate::{
+    checker::OVERREACH,
     director::{Fleet, Given, Outcome, Tamper},
     gnss::FIX_EVERY,
     history::{Answer, Happening, Life},
@@ -291,6 +292,22 @@ fn media(radios: &mut BTreeMap<RadioNumber, Radio<Arc<Packet>>>) -> Media<'_> {
     Media::new(radios.values_mut().map(Radio::medium))
 }
 
+impl SimFleet {
+    /// The order, as a second person gives it if the scenario needs one.
+    fn approved(&self, version: u32, order: Order) -> Errand {
+        let order = if self.world.has_two_people {
+            Order::Approve(self.digest(version), order.into())
+        } else {
+            order
+        };
+        Errand::Order(self.world.track_of(version), order)
+    }
+
+    fn digest(&self, version: u32) -> String {
+        self.world.releases.get(&Version(version)).map(|it| it.model.index.to_string()).unwrap_or_default()
+    }
+}
+
 impl Fleet for SimFleet {
     fn with_media<T>(&mut self, act: impl FnOnce(&mut Media) -> T) -> T {
         act(&mut media(&mut self.radios))
@@ -355,14 +372,25 @@ impl Fleet for SimFleet {
         let watch = Watch { step_back, ..Watch::default() };
         let staging =
             Staging { version: Version(version), percent, watch, picks: Picks::default(), named: None };
-        let order = Errand::Order(self.world.track_of(version), Order::Stage(staging));
+        let order = self.approved(version, Order::Stage(staging));
         self.disturb(given.via).0.errands.add(order, Some(given));
         Ok(())
     }
 
     fn rollout(&mut self, given: Given, version: u32, plan: Plan) -> Result<()> {
-        let order = Errand::Order(self.world.track_of(version), Order::Begin(Version(version), plan));
+        let order = self.approved(version, Order::Begin(Version(version), plan));
         self.disturb(given.via).0.errands.add(order, Some(given));
+        Ok(())
+    }
+
+    fn overreach(&mut self, via: Station, version: u32) -> Result<()> {
+        let (track, plan) =
+            (self.world.track_of(version), Plan { stages: vec![OVERREACH], ..Plan::default() });
+        let stage = Order::Stage(plan.staging(Version(version), OVERREACH));
+        let own = Order::Approve(self.digest(version), stage.clone().into());
+        for order in [stage, own, Order::Begin(Version(version), plan)] {
+            self.disturb(via).0.errands.add(Errand::Overreach(track, order), None);
+        }
         Ok(())
     }
 

@@ -38,6 +38,7 @@ pub(super) struct World {
     pub kept_deltas: usize,
     pub shore_keeps_time: bool,
     pub has_may_switch: bool,
+    pub has_two_people: bool,
     /// Whether any radio ever flips bits.
     pub corrupts: bool,
     pub math: Arc<SharedMath>,
@@ -81,6 +82,7 @@ impl World {
             kept_deltas: scenario.fleet.keep.deltas(),
             shore_keeps_time: scenario.fleet.shore_keeps_time,
             has_may_switch: scenario.events.iter().any(|it| matches!(it.action, Action::MaySwitch { .. })),
+            has_two_people: scenario.events.iter().any(|it| matches!(it.action, Action::TwoPeople {})),
             corrupts: scenario.all_radios().any(|it| it.corrupt.0 > 0.0),
             math: Arc::default(),
             load_times: scenario

@@ -4,6 +4,7 @@
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
 mod air_orders;
+mod approvals;
 mod copies;
 mod drawn;
 mod exceptions;
@@ -63,6 +64,8 @@ pub const DATED: Range<u64> = 300_000_000..400_000_000;
 pub const LONG: Range<u64> = 900_000_000..1_000_000_000;
 /// These seeds draw a `may_switch` command and waivers, and mix in all that those from [`MIXED`] do.
 pub const MOMENTS: Range<u64> = 400_000_000..500_000_000;
+/// These among them also require two people.
+pub const TWO_PEOPLE: Range<u64> = 450_000_000..MOMENTS.end;
 /// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
 pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
 /// These seeds also draw further radios, and switch radios off.
@@ -229,6 +232,9 @@ impl Draw {
             || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's orders about the air", 4)
         {
             scenario = air_orders::add(&scenario, dice(seed, "swarm's orders about the air", 0));
+        }
+        if TWO_PEOPLE.contains(&seed) {
+            scenario = approvals::add(&scenario, dice(seed, "swarm's approvals", 0));
         }
         Self { seed, scenario, positions }
     }

@@ -1,5 +1,6 @@
 //! Whether an order of the operator's still stands, and what it calls for. Nothing here signs, or writes to the log.
 
+pub(crate) mod approval;
 mod tokens;
 
 use driftnet_release::{Record, Verified, Version};
@@ -131,6 +132,9 @@ impl<'a> Decider<'a> {
             Order::ConfirmTokens => enter(tokens::confirm(state)?),
             Order::ResolveClone(name) => enter(alerts::resolve_clone(track.cx, name)?),
             Order::Vouch => Decision::WaiveProof,
+            Order::RequireTwoPeople(is_required) => enter(AuditAction::TwoPeople { is_required }),
+            // The queue has taken off the first wrapping.
+            Order::Approve(..) => return Err(Refusal::NotApprovable),
         })
     }
 

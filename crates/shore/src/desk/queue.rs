@@ -26,6 +26,8 @@ pub(crate) struct Pending {
     pub track: TrackName,
     /// `None` for signed records, which the node holds under the ticket.
     pub order: Option<Order>,
+    /// If the order came as an approval: the digest that it names. That is in full once the order has been checked.
+    pub approves: Option<String>,
     /// When the order came, or the signer last answered it.
     pub since: Time,
     came_at: Time,
@@ -43,7 +45,7 @@ pub(crate) struct Pending {
 
 impl Pending {
     pub fn is_urgent(&self) -> bool {
-        self.order.as_ref().is_some_and(Order::is_urgent)
+        self.approves.is_none() && self.order.as_ref().is_some_and(Order::is_urgent)
     }
 
     pub fn is_pause(&self) -> bool {
@@ -67,10 +69,15 @@ impl Pending {
 
 impl Queue {
     pub fn push(&mut self, now: Time, unix_s: u64, ticket: Ticket, track: TrackName, order: Option<Order>) {
+        let (approves, order) = match order {
+            Some(Order::Approve(digest, order)) => (Some(digest), Some(*order)),
+            order => (None, order),
+        };
         self.0.push(Pending {
             ticket,
             track,
             order,
+            approves,
             since: now,
             came_at: now,
             came_unix_s: unix_s,
@@ -93,6 +100,10 @@ impl Queue {
             Order::Begin(_, plan) => Some(plan.named()),
             _ => None,
         }
+    }
+
+    pub fn approved_by(&self, ticket: Ticket) -> Option<String> {
+        self.0.iter().find(|it| it.ticket == ticket)?.approves.clone()
     }
 
     pub fn remove(&mut self, ticket: Ticket) {

@@ -34,6 +34,9 @@ pub struct Entry {
     /// With a complete rollout: the boats that it has held back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held_back: Option<Box<HeldBack>>,
+    /// With a rollout or a stage that `who` has approved: the digest of the model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approved: Option<String>,
     #[serde(skip)]
     pub basis: Basis,
 }
@@ -86,6 +89,9 @@ pub struct Basis {
     /// With a stage or a rollout that the operator ordered: the settings that the order named.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) named: Option<Box<Named>>,
+    /// With such an order: shore has held it to the rule of two people.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_under_the_rule: bool,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
@@ -217,6 +223,10 @@ pub enum AuditAction {
     TokensConfirmed {
         hashes: Vec<TokenHash>,
     },
+    /// An admin has said whether each version needs a second person's approval, on every track.
+    TwoPeople {
+        is_required: bool,
+    },
     PastVerdict(Box<PastVerdict>),
     /// A stored entry that this program cannot read. A later release may have written it.
     Unreadable {
@@ -320,6 +330,7 @@ impl Entry {
             who: None,
             scores: Vec::new(),
             held_back: None,
+            approved: None,
             basis,
         }
     }
@@ -332,6 +343,7 @@ impl Entry {
                 self.action,
                 Amended { .. }
                     | Declared { .. }
+                    | TwoPeople { .. }
                     | Restored
                     | CaughtUp
                     | Rejoined

@@ -23,7 +23,7 @@ impl Entry {
                 matches!(by, Author::Operator | Author::Shore)
             }
             Amended { by, .. } | Declared { by, .. } => by == Author::Operator,
-            Began(_) | Paused | Resumed | Held { .. } => true,
+            Began(_) | Paused | Resumed | Held { .. } | TwoPeople { .. } => true,
             TokenMade { .. } | TokenRevoked { .. } | TokensConfirmed { .. } => true,
             _ => false,
         }

@@ -80,6 +80,17 @@ pub(crate) fn stand_in(action: &AuditAction) -> Option<AuditAction> {
         AuditAction::OrderedAir(_) => "gave an order about deliveries",
         AuditAction::Alerted(Alert::MaySwitchFails) => "alert: `may_switch` keeps failing on some boats",
         AuditAction::Cleared(Alert::MaySwitchFails) => "alert over: `may_switch` keeps failing on some boats",
+        AuditAction::TwoPeople { is_required: true } => {
+            "from now on, a second person must approve each version"
+        }
+        AuditAction::TwoPeople { is_required: false } => "versions need no approval any more",
+        AuditAction::TokenMade { name, role, hash } => {
+            return Some(AuditAction::TokenMade {
+                name: name.clone(),
+                role: role.stand_in()?,
+                hash: hash.clone(),
+            });
+        }
         // That is what such a shore takes the signed record for.
         AuditAction::Waived { boats, by } => {
             return Some(AuditAction::Retried { boats: boats.len() as u32, by: *by });

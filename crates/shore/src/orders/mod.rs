@@ -77,6 +77,10 @@ pub enum Order {
     Vouch,
     /// Believe the boat of this name again, since its clone has gone.
     ResolveClone(String),
+    /// Give this `Begin` or `Stage` as the version's second person. The text is the model's digest, or the start of that.
+    Approve(String, Box<Order>),
+    /// Whether each version needs such an approval.
+    RequireTwoPeople(bool),
 }
 
 impl Order {
@@ -92,7 +96,9 @@ impl Order {
             | Self::Abort(version)
             | Self::Waive(version, _)
             | Self::Retry(version, _) => Some(version),
+            Self::Approve(_, ref order) => order.version(),
             Self::MakeToken { .. }
+            | Self::RequireTwoPeople(_)
             | Self::RevokeToken(_)
             | Self::ConfirmTokens
             | Self::Vouch

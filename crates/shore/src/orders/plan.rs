@@ -226,6 +226,26 @@ impl Plan {
         Staging { version, percent, watch, picks, named }
     }
 
+    /// Whether this plan is neither wider nor quicker than the `approved` one, and judges no less strictly.
+    pub(crate) fn is_within(&self, approved: &Self) -> bool {
+        let Self { stages, watch, gate, picks, hold_back, named: _ } = approved;
+        let Watch { soak_s, drop, metrics, step_back } = watch;
+        // A stage just short of 100% would do without the turns and the holdback of that one.
+        let widest_trial = stages.iter().rfind(|&&stage| stage < 100.0);
+        let last = self.stages.last();
+        let holds_back = |held: HoldBack| {
+            self.hold_back.is_some_and(|own| own.percent == held.percent && own.for_s >= held.for_s)
+        };
+        self.stages.iter().all(|stage| Some(stage) <= widest_trial || stages.contains(stage))
+            && stages.iter().all(|stage| Some(stage) > last || self.stages.contains(stage))
+            && (self.gate || !gate)
+            && hold_back.is_none_or(holds_back)
+            && self.watch.soak_s >= *soak_s
+            && (self.watch.drop, self.watch.step_back) == (*drop, *step_back)
+            && metrics.iter().all(|metric| self.watch.metrics.contains(metric))
+            && self.picks == *picks
+    }
+
     /// Finds now what would otherwise stop the rollout in the night.
     pub(crate) fn check(&self, ledger: &Ledger, roster: &Roster, version: Version) -> Result<(), Refusal> {
         let release = stageable(ledger, version)?;

@@ -147,6 +147,30 @@ pub enum Refusal {
     TooManyTokens(usize),
     #[error("no token is named {0:?}; `driftnet token list` shows them")]
     NoSuchToken(String),
+    #[error(
+        "{what} needs a second person's approval; `driftnet approve {version} --digest DIGEST{}` gives it, with the \
+         options of `rollout`, or with --percent for one stage",
+        track.flag()
+    )]
+    NeedsApproval { what: String, track: TrackName, version: Version },
+    #[error(
+        "version {version} was published by {person}, so someone else must approve it; a token and those that it made \
+         count as one person"
+    )]
+    OwnVersion { version: Version, person: String },
+    #[error(
+        "shore does not know who published version {0}, so a token of the role release cannot approve it; use one of the \
+         role approve"
+    )]
+    UnknownPublisher(Version),
+    #[error("version {0} has another digest, so it is not the model that you mean to approve")]
+    OtherDigest(Version),
+    #[error(
+        "name the model by its digest, or by the first {0} or more digits of that, as `publish --json` prints it"
+    )]
+    BadDigest(usize),
+    #[error("only the beginning of a rollout, or a stage, can be approved")]
+    NotApprovable,
     #[error("the token has been revoked")]
     TokenRevoked,
     #[error("shore has been restored, so the token is suspended; see `driftnet token list` at shore")]

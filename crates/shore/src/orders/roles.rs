@@ -4,13 +4,32 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-/// What a token's holder may do. Each role includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a token's holder may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     View,
+    Publish,
+    Approve,
     Release,
     Admin,
+}
+
+impl Role {
+    pub const ALL: [Self; 5] = [Self::View, Self::Publish, Self::Approve, Self::Release, Self::Admin];
+
+    pub fn includes(self, other: Self) -> bool {
+        match self {
+            Self::View | Self::Publish | Self::Approve => other == self || other == Self::View,
+            Self::Release => other != Self::Admin,
+            Self::Admin => true,
+        }
+    }
+
+    /// What 0.3.0 reads in place of a role that it lacks.
+    pub(crate) fn stand_in(self) -> Option<Self> {
+        matches!(self, Self::Publish | Self::Approve).then_some(Self::View)
+    }
 }
 
 /// The hash of a token's secret, in hexadecimal. The secret is 256 random bits, so its hash may be shown.
@@ -21,6 +40,8 @@ impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(match self {
             Self::View => "view",
+            Self::Publish => "publish",
+            Self::Approve => "approve",
             Self::Release => "release",
             Self::Admin => "admin",
         })
@@ -31,8 +52,7 @@ impl FromStr for Role {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut roles = [Self::View, Self::Release, Self::Admin].into_iter();
-        let role = roles.find(|role| role.to_string().eq_ignore_ascii_case(text.trim()));
-        role.ok_or("the roles are view, release and admin")
+        let role = Self::ALL.into_iter().find(|role| role.to_string().eq_ignore_ascii_case(text.trim()));
+        role.ok_or("the roles are view, publish, approve, release and admin")
     }
 }

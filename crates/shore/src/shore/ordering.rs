@@ -9,7 +9,7 @@ use driftnet_release::{Stage, TrackName, Version};
 
 use super::Shore;
 use crate::{
-    decisions::{Decider, Decision},
+    decisions::{Decider, Decision, approval},
     desk::{self, Pending, Request},
     log::Author,
     orders::{Caller, Order, Refusal},
@@ -166,6 +166,8 @@ impl Shore {
         self.cx.node.ledgers().of(name)?;
         self.follow_tracks();
         self.desk.check_caller(&self.cx, ticket)?;
+        let caller = self.desk.caller(ticket).cloned();
+        approval::check(self.tracks[name].facts(&self.cx), self.desk.queue.get(ticket), caller.as_ref())?;
         let order = Decider::new(&self.cx, &self.tracks[name]).check(self.desk.queue.get(ticket))?;
         if matches!(order, Some(Order::Hold { .. } | Order::Logs(_) | Order::Air { .. })) {
             self.signing.check_lists_can_carry(&self.cx)?;

@@ -12,6 +12,7 @@ use crate::{
     alerts::{self, Causes},
     cluster::Cluster,
     context::{Context, TrackFacts},
+    decisions::approval,
     findings::Alert,
     log::History,
     orders::Watch,
@@ -107,6 +108,8 @@ impl Shore {
             unlogged_rollbacks,
             labelled: labelled(track),
             audit: cx.log.entries().iter().filter(|entry| entry.bears_on(track.name)).cloned().collect(),
+            needs_two_people: cx.state.approvals.are_required,
+            unapproved: approval::awaited(track),
             displaced: Vec::new(),
         }
     }

@@ -172,6 +172,8 @@ impl Shore {
             is_complete.then(|| self.view(track, cx.now).held_back(version)).flatten().map(Box::new);
         let mut entry = Entry::new(cx.unix_s(cx.now), version, action);
         entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
+        entry.basis.is_under_the_rule = entry.basis.named.is_some() && cx.state.approvals.are_required;
+        entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {
             entry.basis.passes = recovery::entry_to_pass(cx);

@@ -139,6 +139,11 @@ impl Station {
         if let Self::Shore(shore) = self { Some(&shore.context().state.tokens.valid) } else { None }
     }
 
+    /// Whether this is a shore at which each version needs a second person's approval.
+    pub fn needs_two_people(&self) -> bool {
+        matches!(self, Self::Shore(shore) if shore.context().state.approvals.are_required)
+    }
+
     /// Whether any token may be accepted. One of several shores must first have read their log.
     pub fn takes_tokens(&self) -> bool {
         matches!(self, Self::Shore(shore) if shore.proof().knows_of_revocations())

@@ -62,9 +62,23 @@ pub struct FleetView {
     pub labelled: Vec<Version>,
     /// The latest entries that bear on the track, oldest first.
     pub audit: Vec<Entry>,
+    /// Whether each version needs a second person's approval.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_two_people: bool,
+    /// The newest few versions that wait for that, newest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unapproved: Vec<Unapproved>,
     /// Empty, except on the way to a command. See [`Self::with_stand_ins`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub displaced: Vec<Displaced>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unapproved {
+    pub version: Version,
+    pub digest: String,
+    /// Who may not approve it. Shore knows of nobody if the release came by radio.
+    pub publishers: Vec<String>,
 }
 
 impl FleetView {

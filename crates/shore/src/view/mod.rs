@@ -9,7 +9,7 @@ mod stand_ins;
 pub use self::{
     air_order::AirOrderView,
     event::{BoatLog, Event},
-    fleet::{BoatView, FleetView, HoldOrder, HoldView, TrialView},
+    fleet::{BoatView, FleetView, HoldOrder, HoldView, TrialView, Unapproved},
     shores::ShoreView,
     stand_ins::Displaced,
 };

@@ -5,11 +5,11 @@ mod rules;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use driftnet_host::quantities::{Share, duration, optional_duration, percents, whole_seconds};
 use driftnet_release::Version;
-use driftnet_shore::{Course, HeldShare, Plan, Staging};
+use driftnet_shore::{Course, HeldShare, Order, Plan, Staging};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -39,6 +39,10 @@ pub struct PlanArgs {
 }
 
 impl PlanArgs {
+    fn usual() -> Self {
+        serde_json::from_str("{}").expect("every option has a default")
+    }
+
     pub fn parse(self) -> Result<Plan> {
         let HoldBackArgs { hold_back, hold_back_for } = self.hold_back;
         let held = hold_back.map(|share| percents(&[share])).transpose()?.map(|it| it[0]);
@@ -49,6 +53,39 @@ impl PlanArgs {
             held_for_s: hold_back_for.map(|time| whole_seconds(time, "--hold-back-for")).transpose()?,
         };
         self.rules.parse(self.labels, course)
+    }
+}
+
+/// What a second person approves: the model, and either a rollout or one stage.
+#[derive(Args, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ApprovalArgs {
+    /// The model's digest, or its first 32 or more digits. `publish --json` and `import --dry-run` print it
+    #[arg(long)]
+    digest: String,
+    /// Approve no rollout, but one stage of this share, which is signed at once
+    #[arg(long, value_name = "SHARE")]
+    #[schema(value_type = Option<f64>)]
+    percent: Option<Share>,
+    #[command(flatten)]
+    #[serde(default = "PlanArgs::usual")]
+    plan: PlanArgs,
+}
+
+impl ApprovalArgs {
+    pub fn parse(self, version: Version) -> Result<Order> {
+        let plan = self.plan.parse()?;
+        let order = match self.percent {
+            None => Order::Begin(version, plan),
+            Some(share) => {
+                ensure!(
+                    plan.named.as_ref().is_some_and(|it| it.course == Course::default()),
+                    "one stage has no --stages, --gate or --hold-back; leave those out, or --percent"
+                );
+                Order::Stage(plan.staging(version, percents(&[share])?[0]))
+            }
+        };
+        Ok(Order::Approve(self.digest, order.into()))
     }
 }
 

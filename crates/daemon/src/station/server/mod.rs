@@ -180,7 +180,7 @@ impl Server {
         let call: driftnet_control::Call = receive(&mut stream, wire::LARGEST_CALL)?;
         // The protocol loop holds back orders and bundles itself, since it keeps those that are rollbacks.
         if matches!(call.who, Who::Token(_))
-            && call.request.role() > Some(Role::View)
+            && call.request.role() != Some(Role::View)
             && !matches!(call.request, Request::Order(_) | Request::Submit)
         {
             self.access.permit(&call.who, call.request.role())?;

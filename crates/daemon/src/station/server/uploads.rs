@@ -8,12 +8,15 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use driftnet_control::{Reply, Request, Unanswered, bundle::BundleReader};
+use driftnet_control::{
+    Reply, Request, Unanswered,
+    bundle::{self, BundleReader},
+};
 use driftnet_host::{
     file_list::{self, Lines},
     timed,
 };
-use driftnet_node::Ledgers;
+use driftnet_node::{BundlePart, Ledgers};
 use driftnet_release::{Content, Record, ReleaseId, Rollback};
 use driftnet_shore::Listed;
 
@@ -68,13 +71,26 @@ impl Server {
         )?;
         let mut reply = Reply::Done;
         let (mut brought, mut last_asked) = (BTreeSet::new(), None);
-        while let Some(part) = bundle.next_part()? {
+        let mut refusal = None;
+        while let Some(mut part) = bundle.next_part()? {
+            let mut has_news = true;
+            if let Some(why) = self.access.why_no_stages(&call.who).filter(|_| has_stages(&part)) {
+                let mut ledgers =
+                    driftnet_control::ledgers_from(self.ask(stream, VerifiedRequest::Records)?)?;
+                let news = bundle::news(&mut ledgers, part.records.clone());
+                refusal = refusal.or(news.iter().any(|it| is_stage(it)).then_some(why));
+                has_news = !news.iter().all(|it| is_stage(it));
+                part.records.retain(|it| !is_stage(it));
+                if part.records.is_empty() {
+                    continue;
+                }
+            }
             let own = part.records.iter().filter(|it| !it.content.is_roots());
             brought.extend(own.map(|it| it.content.release().map(|it| it.id())));
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
             let mut news = part.records.iter().filter(|it| would_change(&known, it)).peekable();
-            let is_news = is_records && news.peek().is_some();
+            let is_news = is_records && has_news && news.peek().is_some();
             ensure!(
                 matches!(call.request, Request::Amend) || !news.any(|it| it.content.is_roots()),
                 NOT_AMENDING
@@ -106,6 +122,12 @@ impl Server {
             }
             let line = Listed::RolledBack(rollback.epoch, rollback.version).line(known.of(rollback.track)?);
             self.merge_file_list([line].into())?;
+        }
+        if let Some(why) = refusal {
+            ensure!(*has_begun, "its stages are refused, since {why}");
+            return Ok(Reply::Unfinished(format!(
+                "its stages are refused, since {why}. All else in it has taken effect, and so has any rollback"
+            )));
         }
         match (reply, &Vec::from_iter(brought)[..]) {
             (Reply::Done, &[Some(release)]) if !bundle.is_export() => {
@@ -150,6 +172,14 @@ impl Server {
         let ledgers = driftnet_control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
         Ok(ledgers.releases().any(|it| it.id() == release))
     }
+}
+
+fn is_stage(record: &Record) -> bool {
+    matches!(record.content, Content::Stage(_))
+}
+
+fn has_stages(part: &BundlePart) -> bool {
+    part.records.iter().any(|it| is_stage(it))
 }
 
 /// A station drops a declaration that a later one replaces, so it lacks some records that are no news.

@@ -12,7 +12,7 @@ use driftnet_shore::Order;
 use super::orders::{Obeyed, obey};
 use crate::web::{
     metrics::CONTENT_TYPE as OPEN_METRICS,
-    site::{HttpError, Input, MayRelease, OnTrack, Scraper, Site, Viewer},
+    site::{HttpError, Input, MayApprove, OnTrack, Scraper, Site, Viewer},
 };
 
 const JSON: &str = "application/json";
@@ -67,14 +67,14 @@ pub async fn overview(_: Viewer, State(site): State<Site>, Query(on): Query<OnTr
         .map(|it| ([(CONTENT_TYPE, JSON)], it.without_boats))
 }
 
-/// Give the `order` of one of the overview's `offers`. Role: release.
+/// Give the `order` of one of the overview's `offers`. Most of them need the role release. Role: approve.
 #[utoipa::path(
     post, path = "/v1/order", tag = "dashboard",
     params(OnTrack),
     request_body = Object,
     responses(Obeyed)
 )]
-pub async fn order(MayRelease(holder): MayRelease, Input(order): Input<Order>) -> Result<Obeyed, HttpError> {
+pub async fn order(MayApprove(holder): MayApprove, Input(order): Input<Order>) -> Result<Obeyed, HttpError> {
     obey(&holder, order).await
 }
 

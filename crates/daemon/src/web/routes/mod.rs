@@ -73,6 +73,8 @@ pub fn all() -> Router<Site> {
         .routes(routes!(orders::roll_back))
         .routes(routes!(orders::retry))
         .routes(routes!(orders::waive))
+        .routes(routes!(orders::approve))
+        .routes(routes!(orders::two_people))
         .routes(routes!(boats::hold))
         .routes(routes!(boats::ask_for_logs))
         .routes(routes!(boats::log))

@@ -10,7 +10,7 @@ use axum::{
 use driftnet_control::{
     Client, Refused,
     operations::{
-        options::{PlanArgs, StagingArgs},
+        options::{ApprovalArgs, PlanArgs, StagingArgs},
         rollback::unless_shared,
     },
     status::air_order::ALL_AIR_WARNING,
@@ -21,7 +21,9 @@ use driftnet_shore::Order;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, IntoResponses, ToSchema, openapi};
 
-use crate::web::site::{Holder, HttpError, Input, Lane, MayAdminister, MayRelease, OnTrack, Status};
+use crate::web::site::{
+    Holder, HttpError, Input, Lane, MayAdminister, MayApprove, MayRelease, OnTrack, Status,
+};
 
 type Answer = Result<Obeyed, HttpError>;
 
@@ -51,6 +53,12 @@ pub struct Waive {
     boats: Vec<String>,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TwoPeople {
+    required: bool,
+}
+
 #[derive(Serialize, ToSchema)]
 pub struct Notified {
     /// The routes that took the test.
@@ -70,6 +78,27 @@ pub async fn begin(
     Input(options): Input<PlanArgs>,
 ) -> Answer {
     obey(&holder, Order::Begin(Version(of.version), options.parse().map_err(as_bad_request)?)).await
+}
+
+/// As a second person, begin a rollout or sign a stage, as `driftnet approve` does. Role: approve.
+#[utoipa::path(
+    post, path = "/v1/releases/{version}/approve", tag = "rollouts",
+    params(OfVersion, OnTrack),
+    request_body = ApprovalArgs,
+    responses(Obeyed)
+)]
+pub async fn approve(
+    MayApprove(holder): MayApprove,
+    Path(of): Path<OfVersion>,
+    Input(options): Input<ApprovalArgs>,
+) -> Answer {
+    obey(&holder, options.parse(Version(of.version)).map_err(as_bad_request)?).await
+}
+
+/// Say whether each version, on every track, needs a second person's approval. Role: admin.
+#[utoipa::path(post, path = "/v1/two-people", tag = "tokens", request_body = TwoPeople, responses(Obeyed))]
+pub async fn two_people(MayAdminister(holder): MayAdminister, Input(rule): Input<TwoPeople>) -> Answer {
+    obey(&holder, Order::RequireTwoPeople(rule.required)).await
 }
 
 /// Sign no more stages. Shore still rolls a sick version back. Role: release.
@@ -96,7 +125,7 @@ pub async fn resume(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>, _
     obey(&holder, Order::Resume(Version(of.version))).await
 }
 
-/// Sign the next stage now, whatever the verdict. A repeat signs the stage after that. Role: release.
+/// Sign the next stage now, whatever the verdict. A repeat signs the stage after that. Role: approve.
 #[utoipa::path(
     post,
     path = "/v1/releases/{version}/rollout/promote",
@@ -104,7 +133,7 @@ pub async fn resume(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>, _
     params(OfVersion, OnTrack),
     responses(Obeyed)
 )]
-pub async fn promote(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
+pub async fn promote(MayApprove(holder): MayApprove, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
     obey(&holder, Order::Promote(Version(of.version))).await
 }
 
@@ -187,15 +216,16 @@ pub async fn obey(holder: &Holder, order: Order) -> Answer {
     let (version, is_rollback) = (order.version(), matches!(order, Order::Abort(_)));
     let obeyed = holder.ask(lane(&order), move |shore| {
         let takes_all_the_air = matches!(order, Order::Air { allowance: Allowance::All, .. });
-        let is_beginning = matches!(order, Order::Begin(..));
+        let is_beginning = matches!(order, Order::Begin(..) | Order::Approve(..));
         let (fleet, synced) = or_not_found(shore, version, shore.put_in_force(order))?;
-        let warning = if is_beginning && fleet.rollout.is_some_and(|it| it.paused) {
-            Some("Warning: the version stays paused until it is resumed.")
-        } else if takes_all_the_air {
-            Some(ALL_AIR_WARNING)
-        } else {
-            is_rollback.then(|| unless_shared(shore, &synced)).flatten()
-        };
+        let warning =
+            if is_beginning && fleet.rollout.is_some_and(|it| it.paused && Some(it.version) == version) {
+                Some("Warning: the version stays paused until it is resumed.")
+            } else if takes_all_the_air {
+                Some(ALL_AIR_WARNING)
+            } else {
+                is_rollback.then(|| unless_shared(shore, &synced)).flatten()
+            };
         match (synced, warning) {
             (Err(why), Some(warning)) => {
                 Err(Status(StatusCode::INSUFFICIENT_STORAGE, format!("{why:#}. {warning}")).into())

@@ -19,7 +19,7 @@ use tokio::{runtime::Handle, task};
 
 use super::orders::OfVersion;
 use crate::web::{
-    site::{Holder, HttpError, Lane, MayAdminister, MayRelease, MayView, OnTrack},
+    site::{Holder, HttpError, Lane, MayAdminister, MayPublish, MayView, OnTrack},
     timers,
 };
 
@@ -60,24 +60,24 @@ impl<R: Read> Read for Recorded<R> {
     }
 }
 
-/// Hand shore a signed bundle, as `publish --out` writes it. This is safe to repeat. Role: release.
+/// Hand shore a signed bundle, as `publish --out` writes it. This is safe to repeat. Role: publish.
 #[utoipa::path(
     post, path = "/v1/releases", tag = "releases",
     request_body(content_type = "application/octet-stream"),
     responses((status = 204, description = "Shore has saved the bundle, and is passing it on."))
 )]
-pub async fn publish(MayRelease(holder): MayRelease, body: Body) -> Result<StatusCode, HttpError> {
+pub async fn publish(MayPublish(holder): MayPublish, body: Body) -> Result<StatusCode, HttpError> {
     let (lane, bundle) = sort(upload(body)).await?;
     holder.ask(lane, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
-/// A version's model, for `publish --base-model`. Role: release.
+/// A version's model, for `publish --base-model`. Role: publish.
 #[utoipa::path(
     get, path = "/v1/releases/{version}/model", tag = "releases",
     params(OfVersion, OnTrack),
     responses((status = 200, description = "The model's files.", content_type = "application/x-tar"))
 )]
-pub async fn model(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>) -> impl IntoResponse {
+pub async fn model(MayPublish(holder): MayPublish, Path(of): Path<OfVersion>) -> impl IntoResponse {
     let archive = holder.stream(Lane::Transfer, move |shore, out| {
         shore.download(Request::Model(shore.outline()?.live_release(Version(of.version))?.id()), out)
     });
@@ -94,13 +94,13 @@ pub async fn backup(MayAdminister(holder): MayAdminister) -> impl IntoResponse {
     archive.await.map(|body| ([(CONTENT_TYPE, "application/x-tar")], body))
 }
 
-/// Every record and the recent deltas, as `driftnet export` writes them. Role: release.
+/// Every record and the recent deltas, as `driftnet export` writes them. Role: publish.
 #[utoipa::path(
     get, path = "/v1/export", tag = "releases",
     params(OnTrack),
     responses((status = 200, description = "The bundle.", content_type = "application/octet-stream"))
 )]
-pub async fn export(MayRelease(holder): MayRelease) -> impl IntoResponse {
+pub async fn export(MayPublish(holder): MayPublish) -> impl IntoResponse {
     let track = holder.track;
     bundle(&holder, move |release| track.is_none_or(|track| track == release.track())).await
 }

@@ -4,6 +4,7 @@
 //! the rules in `log/note.rs` hold for these types too. How far a rollout has come is not kept here: it is read from
 //! the signed stages, so the two can never disagree.
 
+mod approvals;
 mod branches;
 mod clones;
 mod exposure;
@@ -30,7 +31,8 @@ pub(crate) use self::exposure::{Exposures, Parting, Runners};
 pub(crate) use self::instructions::{Counted, StandingHold};
 pub(crate) use self::own_stages::{OwnStage, OwnStages};
 use self::{
-    branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
+    approvals::Approvals, branches::Branches, instructions::Instructions, releases::Releases,
+    steering::Steering, tokens::Tokens,
 };
 pub use self::{releases::PastRollback, tokens::Token};
 use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, OrderedAir, Position, Revision};
@@ -69,6 +71,8 @@ pub(crate) struct State {
     /// Tokens hold for every track.
     #[serde(skip_serializing_if = "Tokens::is_unused")]
     pub tokens: Tokens,
+    #[serde(skip_serializing_if = "Approvals::is_unused")]
+    pub approvals: Approvals,
     /// Every restore in the log. Each overrules whatever was written without knowing of it, wherever that stands.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub restores: BTreeSet<EntryId>,
@@ -139,6 +143,7 @@ impl State {
             self.air_order = self.air_order.filter(|it| it.number > order.number).or(Some(order));
         }
         self.tokens.apply(entry, is_blind.unwrap_or(!self.restores.is_empty()));
+        self.approvals.apply(entry, &self.tokens);
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
         }
@@ -266,6 +271,7 @@ impl State {
         let steering = self.steering.merged_with(&snapshot.steering);
         let restores = &self.restores | &snapshot.restores;
         let air_order = self.air_order.into_iter().chain(snapshot.air_order).max_by_key(|it| it.number);
+        let approvals = self.approvals.merged_with(&snapshot.approvals);
         let mut tokens = self.tokens.merged_with(&snapshot.tokens, at);
         // Only a side that knows of every restore can say that a token is not suspended.
         let informed = [snapshot, &*self].map(|it| (it.restores == restores).then_some(&it.tokens.valid));
@@ -282,6 +288,7 @@ impl State {
         }
         self.steering = steering;
         (self.tokens, self.restores, self.air_order) = (tokens, restores, air_order);
+        self.approvals = approvals;
         for (track, steering) in of_tracks {
             self.tracks.entry(track).or_default().steering = steering;
         }

@@ -16,16 +16,54 @@ use crate::{
 const MOST_REVOKED: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Token {
     pub name: String,
     pub role: Role,
     pub made_unix_s: u64,
     pub made_by: Option<String>,
     /// Shore was restored, and may have lost the token's revocation. It refuses the token until the operator confirms it.
-    #[serde(default)]
     pub is_suspended: bool,
     /// The position of its entry, or else of the first snapshot that is known to list it.
     made_at: Option<Position>,
+    /// The name of the first token in the line of those that made it, which may since have been revoked.
+    forebear: Option<String>,
+}
+
+/// A token in a form that 0.3.0 can read.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    name: String,
+    role: Role,
+    /// Replaces `role`, which is then a stand-in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    later_role: Option<Role>,
+    made_unix_s: u64,
+    made_by: Option<String>,
+    #[serde(default)]
+    is_suspended: bool,
+    made_at: Option<Position>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    forebear: Option<String>,
+}
+
+impl From<Stored> for Token {
+    fn from(stored: Stored) -> Self {
+        let Stored { name, role, later_role, made_unix_s, made_by, is_suspended, made_at, forebear } = stored;
+        Self { name, role: later_role.unwrap_or(role), made_unix_s, made_by, is_suspended, made_at, forebear }
+    }
+}
+
+impl From<Token> for Stored {
+    fn from(Token { name, role, made_unix_s, made_by, is_suspended, made_at, forebear }: Token) -> Self {
+        let (role, later_role) = role.stand_in().map_or((role, None), |older| (older, Some(role)));
+        Self { name, role, later_role, made_unix_s, made_by, is_suspended, made_at, forebear }
+    }
+}
+
+/// The token in a name from the audit log. No other name can begin like that.
+fn token_in(who: Option<&str>) -> Option<&str> {
+    who?.strip_prefix("token ")
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +97,7 @@ impl Tokens {
                         made_by,
                         is_suspended: is_blind,
                         made_at: Some(at),
+                        forebear: token_in(entry.who.as_deref()).map(|maker| self.forebear_of(maker).into()),
                     };
                     self.valid.insert(hash.clone(), token);
                 }
@@ -75,6 +114,27 @@ impl Tokens {
             }
             _ => {}
         }
+    }
+
+    /// Whom a name in the audit log stands for. A token and those that it made count as one person. So do all who have
+    /// no token, since their names are their own word.
+    pub fn person(&self, who: Option<&str>) -> String {
+        token_in(who).map_or("shore's own user".into(), |name| format!("token {}", self.forebear_of(name)))
+    }
+
+    /// A token that 0.3.0 has listed knows only its maker. Names can be used again, so that line may be a circle.
+    fn forebear_of<'a>(&'a self, name: &'a str) -> &'a str {
+        let find = |name: &str| self.valid.values().find(|it| it.name == name);
+        let mut name = name;
+        for _ in 0..self.valid.len() {
+            let Some(token) = find(name) else { break };
+            match (&token.forebear, token_in(token.made_by.as_deref())) {
+                (Some(forebear), _) => return forebear,
+                (None, Some(maker)) => name = maker,
+                (None, None) => break,
+            }
+        }
+        name
     }
 
     /// Two tokens that were made at the same moment can share a name.
@@ -163,6 +223,29 @@ mod tests {
 
     fn valid(entries: &[Entry]) -> Vec<String> {
         State::of(entries).tokens.valid.into_values().map(|token| token.name).collect()
+    }
+
+    #[test]
+    fn a_token_is_the_person_who_made_it_even_once_its_makers_are_revoked() {
+        let by = |maker: &str, name| Entry { who: Some(format!("token {maker}")), ..made(name) };
+        let log = [made("ana"), by("ana", "b"), by("b", "c"), revoked("ana"), revoked("b"), made("dov")];
+        let tokens = State::of(&[snapshot(&log)]).tokens;
+        let people = ["token c", "token dov", "dov"].map(|who| tokens.person(Some(who)));
+        assert_eq!(people, ["token ana", "token dov", "shore's own user"]);
+    }
+
+    #[test]
+    fn a_shore_on_0_3_0_takes_the_later_roles_for_view() {
+        let action =
+            AuditAction::TokenMade { name: "a".into(), role: Role::Approve, hash: TokenHash("a".into()) };
+        let log = [Entry::new(0, Version::FACTORY, action)];
+        for entry in [log[0].clone(), snapshot(&log)] {
+            let note: serde_json::Value = serde_json::from_slice(&entry.to_note()).unwrap();
+            let token = note.pointer("/action/token_made").or(note.pointer("/basis/snapshot/tokens/valid/a"));
+            assert_eq!(token.unwrap()["role"], "view");
+            let read = State::of(&[Entry::from_note(&entry.to_note())]).tokens.valid;
+            assert_eq!(Vec::from_iter(read.values().map(|it| it.role)), [Role::Approve]);
+        }
     }
 
     #[test]

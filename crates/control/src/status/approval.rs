@@ -1,0 +1,44 @@
+//! What `status` says of the rule of two people, and the words for a plan that is approved.
+
+use driftnet_shore::{FleetView, Plan, Unapproved};
+use humantime::format_duration;
+
+use super::words;
+
+/// Nothing, unless the rule is on.
+pub fn lines(fleet: &FleetView) -> Vec<String> {
+    let waits = |it: &Unapproved| format!("Version {} awaits approval. {}", it.version, about(it));
+    let rule = fleet.needs_two_people.then(|| "Each version needs a second person's approval.".into());
+    rule.into_iter().chain(fleet.unapproved.iter().map(waits)).collect()
+}
+
+pub fn about(Unapproved { digest, publishers, .. }: &Unapproved) -> String {
+    let by = match publishers.is_empty() {
+        true => "Shore does not know who published it".into(),
+        false => format!("It is from {}", words::shown(&publishers.join(" and "))),
+    };
+    format!("{by}, and its digest is {digest}.")
+}
+
+/// All that makes a plan wide or quick. It may have settings from earlier orders, which the approver must see.
+pub fn plan(Plan { stages, watch, gate, picks, hold_back, .. }: &Plan) -> String {
+    let boats = |what, names: &[String]| {
+        (!names.is_empty()).then(|| format!("{what} {}", words::names(names.iter().map(String::as_str))))
+    };
+    let watched =
+        Vec::from_iter(watch.all_metrics().into_iter().map(|it| format!("{} by {}", it.name, it.drop)));
+    let parts = [
+        Some(format!("stages of {}", words::stages(stages))),
+        Some(format!("a soak of {}", format_duration(watch.soak()))),
+        Some(if *gate { "a gate after each" } else { "no gates" }.into()),
+        Some(format!("recalled if worse in {}", watched.join(" or "))),
+        Some(
+            hold_back
+                .map_or("no holdback".into(), |it| format!("a holdback of {}", words::span(it.for_s.into()))),
+        ),
+        (!picks.labels.is_everyone()).then(|| format!("with {}", picks.labels)),
+        boats("pinned:", &picks.pin),
+        boats("excluded:", &picks.exclude),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join("; ")
+}
