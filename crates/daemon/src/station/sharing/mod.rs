@@ -15,8 +15,11 @@ use driftnet_gate::notice::{self, NOTICE_AT_LEAST_EVERY, NOTICE_EVERY};
 use driftnet_host::config::{self, Config};
 use driftnet_node::{InterfaceCounters, Node, OtherTraffic, RadioKind, RadioNumber, Time};
 
-pub use self::residue::{Amount, OwnFrames};
-use self::{gate::GateLink, residue::Residue};
+pub use self::residue::{Datagrams, OwnFrames};
+use self::{
+    gate::GateLink,
+    residue::{Amount, Residue},
+};
 use super::{
     inbox::{Input, Post},
     radios::Radios,

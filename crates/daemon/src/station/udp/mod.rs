@@ -26,7 +26,7 @@ use socket2::SockRef;
 use self::everyone::Everyone;
 pub use self::routes::Routes;
 use super::{
-    sharing::{Amount, OwnFrames},
+    sharing::{Datagrams, OwnFrames},
     timers,
 };
 
@@ -40,8 +40,8 @@ const LOOPBACK: u32 = 1;
 pub struct Udp {
     pub traffic: Traffic,
     /// The datagrams that the interface has counted too, which leaves out echoes and failures.
-    put_on_air: Amount,
-    taken_from_air: Amount,
+    put_on_air: Datagrams,
+    taken_from_air: Datagrams,
     /// The interface's, when it was last looked at.
     mtu: Option<usize>,
     number: RadioNumber,
@@ -63,8 +63,8 @@ impl Udp {
     pub fn new(number: RadioNumber, radio: &config::Radio) -> Self {
         Self {
             traffic: Traffic::default(),
-            put_on_air: Amount::default(),
-            taken_from_air: Amount::default(),
+            put_on_air: Datagrams::default(),
+            taken_from_air: Datagrams::default(),
             mtu: None,
             number,
             socket: None,
@@ -127,7 +127,7 @@ impl Udp {
                 self.everyone.heard(self.quiet_since, from);
                 self.traffic.received += 1;
                 self.traffic.received_bytes += len as u64;
-                self.taken_from_air.add(Amount::of_datagram(len, self.mtu));
+                self.taken_from_air.add(len, self.mtu);
                 return Some((&buffer[..len], from));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -140,8 +140,7 @@ impl Udp {
     pub fn is_echo(&mut self, datagram: &[u8]) -> bool {
         let place = self.sent.iter().position(|end| datagram.ends_with(end));
         let echo = place.and_then(|at| self.sent.remove(at));
-        echo.inspect(|_| self.taken_from_air.take_back(Amount::of_datagram(datagram.len(), self.mtu)))
-            .is_some()
+        echo.inspect(|_| self.taken_from_air.take_back(datagram.len(), self.mtu)).is_some()
     }
 
     /// Call before each frame. On links a symbol is background, so that a radio which heeds marks sends all else first. Talk is
@@ -177,7 +176,7 @@ impl Udp {
         let mut failure = None;
         let mut send = |address| {
             match self.routes.send(socket, datagram, address) {
-                Ok(()) => self.put_on_air.add(Amount::of_datagram(datagram.len(), self.mtu)),
+                Ok(()) => self.put_on_air.add(datagram.len(), self.mtu),
                 Err(error) => failure = Some(error),
             }
             self.traffic.sent += 1;
@@ -203,7 +202,7 @@ impl Udp {
             let _ = self
                 .routes
                 .send(socket, datagram, to)
-                .map(|()| self.put_on_air.add(Amount::of_datagram(datagram.len(), self.mtu)));
+                .map(|()| self.put_on_air.add(datagram.len(), self.mtu));
         }
     }
 
