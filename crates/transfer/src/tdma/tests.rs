@@ -406,3 +406,21 @@ fn a_capped_boat_passes_on_no_schedule_without_its_cap_and_soon_leaves_one_that_
     let describes = |it: &Payload| matches!(it.decode(), Some(Message::Beacon(it)) if it.schedule.is_some());
     assert!(boat.clock().is_some() && !boat.world.air.0.iter().any(describes));
 }
+
+#[test]
+fn rests_are_foretold_only_while_some_boat_has_lately_had_something_to_give() {
+    let mut boat = Boat::new();
+    let spells = Spells::gated(millis(250), 0.8, millis(6)).unwrap();
+    let foretells = |boat: &Boat| boat.tdma.spell_ends_at(boat.world.now, spells).is_some();
+    boat.wait(seconds(30));
+    assert!(foretells(&boat));
+    // The neighbour falls silent, and the schedule lasts for some rounds more.
+    let end = boat.world.now + seconds(20);
+    while boat.world.now < end {
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.now = boat.tdma.deadline().min(end);
+    }
+    assert!(!foretells(&boat) && boat.count("schedule", "left") == 0);
+    boat.hear_beacon(Duration::ZERO);
+    assert!(foretells(&boat));
+}
