@@ -14,6 +14,7 @@ from typing import Any
 
 # The limit only ends a run that hangs.
 GIVE_UP_S = 180
+ETH_P_IP = 0x0800
 CLONE_NEWNET = 0x40000000
 CONFIG = """notify.required = false
 [radio]
@@ -56,11 +57,18 @@ class Host:
         return subprocess.check_output(self.command("sh", "-ec", script), text=True)
 
     def command(self, *words: str | Path) -> list[str]:
-        return ["nsenter", f"--net=/run/netns/{self.name}", *map(str, words)]
+        return ["ip", "netns", "exec", self.name, *map(str, words)]
 
     def udp_socket(self) -> socket.socket:
         with self._entered():
             return socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+
+    def tap(self) -> socket.socket:
+        """It gets each IPv4 packet that the host receives, before any is reassembled."""
+        with self._entered():
+            tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP))
+        tap.settimeout(GIVE_UP_S)
+        return tap
 
     @contextlib.contextmanager
     def _entered(self) -> Iterator[None]:
@@ -109,6 +117,9 @@ class Station(Host):
 
     def gate(self) -> str:
         return str(self.status()["sharing"][0]["gate"])
+
+    def lanes(self) -> list[str]:
+        return [link["ifname"] for link in json.loads(self.shell("ip -json link show type ifb")) if link]
 
     def packets_by_lane(self) -> dict[str, int]:
         """How many packets each of the gate's lanes has handed back to the radio."""

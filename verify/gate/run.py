@@ -6,6 +6,7 @@ import itertools
 import os
 import random
 import signal
+import socket
 import tempfile
 import time
 from pathlib import Path
@@ -13,7 +14,7 @@ from pathlib import Path
 from heartbeats import HELD_S, Heartbeats
 from hosts import Host, Station, check, isolate, shell, wait_until
 
-PERIOD_S = 0.2
+PERIOD_S = 0.25
 # A station takes half a minute to call traffic steady.
 QUIET_S = 45
 NTP_BURST = 8
@@ -53,13 +54,15 @@ class Trial:
         self.keep_delivering()
         client, server = self.auk.udp_socket(), self.shore.udp_socket()
         server.bind((self.shore.address, 123))
+        # Shore is sending symbols meanwhile, and auk is receiving them.
+        seekers = [client, self.shore.udp_socket()]
         began, asked = time.monotonic(), 0
         while (elapsed := time.monotonic() - began) < QUIET_S or self.auk.status()["traffic"][
             "received"
         ] < 3000:
             check(elapsed < 4 * QUIET_S, "the delivery gets under way")
-            for absent in range(100, 105):
-                client.sendto(b"anyone?", (f"192.0.2.{absent}", 9))
+            for seeker, absent in itertools.product(seekers, range(100, 105)):
+                seeker.sendto(b"anyone?", (f"192.0.2.{absent}", 9))
             if asked < NTP_BURST and elapsed >= 2 * asked:
                 asked += 1
                 client.sendto(b"\x23".ljust(48, b"\0"), (self.shore.address, 123))
@@ -72,11 +75,12 @@ class Trial:
             time.sleep(0.5)
         print("ok: nobody yields to ARP, NTP or Driftnet's own frames")
 
+    def start_heartbeats(self, first_port: int) -> None:
+        senders = enumerate([self.auk, self.autopilot], first_port)
+        self.streams = [Heartbeats(host, self.shore, (self.shore.address, port)) for port, host in senders]
+
     def heartbeats_are(self) -> None:
-        self.streams = [
-            Heartbeats(self.auk, self.shore, (self.shore.address, 14550)),
-            Heartbeats(self.autopilot, self.shore, (self.shore.address, 14551)),
-        ]
+        self.start_heartbeats(14550)
         wait_until("shore yields on auk's word", lambda: self.shore.yielding()["witness"] == 1)
         check("on the word of auk" in self.shore.run("status").stdout, "shore's status names auk")
         check(
@@ -98,10 +102,35 @@ class Trial:
         wait_until("shore's spells are long", lambda: self.shore.yielding()["long_spells"])
         self.await_holding()
         check(all(self.auk.packets_by_lane().values()), "each of auk's lanes carries a stream")
-        sent = self.shore.status()["traffic"]["sent"]
-        wait_until("shore sends on", lambda: self.shore.status()["traffic"]["sent"] > sent + 500)
+        # With the lower MTU, each symbol is two fragments.
+        for mtu in [1400, 1500]:
+            self.shore.shell(f"ip link set shore mtu {mtu}")
+            self.shore_sends_on()
         check(sum(self.shore.packets_by_lane().values()) < 20, "none of shore's frames go through a lane")
         print(f"ok: gates hold heartbeats, and shore keeps {self.shore.yielding()['share']:.0%} of the air")
+
+    def shore_sends_on(self) -> None:
+        sent = self.shore.status()["traffic"]["sent"]
+        wait_until("shore sends on", lambda: self.shore.status()["traffic"]["sent"] > sent + 500)
+
+    def fragments_are_held_together(self) -> None:
+        self.await_holding()
+        out, into = self.auk.udp_socket(), self.shore.udp_socket()
+        into.bind((self.shore.address, 14553))
+        ends = (socket.inet_aton(self.auk.address), socket.inet_aton(self.shore.address))
+        with self.shore.tap() as tap:
+            for _ in range(20):
+                out.sendto(bytes(2900), (self.shore.address, 14553))
+                offsets: list[int] = []
+                while len(offsets) < 2:
+                    header = tap.recv(20)
+                    flags_and_offset = int.from_bytes(header[6:8], "big")
+                    if (header[12:16], header[16:20]) == ends and flags_and_offset & 0x3FFF:
+                        offsets.append(flags_and_offset & 0x1FFF)
+                check(offsets[0] == 0, "a later fragment does not go before the first")
+                # Otherwise the next would be sent in the same rest.
+                time.sleep(random.uniform(0, PERIOD_S))
+        print("ok: the fragments of a datagram are held together")
 
     def urgent_traffic_goes_twice(self) -> None:
         self.await_holding()
@@ -156,15 +185,29 @@ class Trial:
         self.auk.start("gate")
         print("ok: a gate that is stopped leaves nothing behind")
 
-    def heartbeats_came_in_order(self, is_required: bool) -> None:
+    def nothing_overtakes_in_a_late_lane(self) -> None:
+        """A busy kernel drains the lanes late. Here they are slowed on purpose, as the gate dies."""
+        self.start_heartbeats(14560)
+        self.auk.start("gate")
+        self.await_holding()
+        for device in self.auk.lanes():
+            self.auk.shell(f"tc class change dev {device} classid 1:1 htb rate 8mbit burst 4000 quantum 65000")
+        wait_until("a heartbeat is in the gate", self.streams[0].has_one_in_the_gate, every_s=0.001)
+        self.auk.processes["gate"].kill()
+        struck = time.time()
+        wait_until("heartbeats flow freely", lambda: all(it.flows_freely(struck) for it in self.streams))
+        wait_until("all have come", lambda: not any(it.has_one_in_the_gate() for it in self.streams))
+        self.heartbeats_came_in_order()
+
+    def heartbeats_came_in_order(self) -> None:
         overtaken = [
             f"{late} took {at - it.sent[late]:.3f} s"
             for it in self.streams
             for (early, _), (late, at) in itertools.pairwise(list(it.arrivals))
             if late < early
         ]
-        check(not (overtaken and is_required), f"no heartbeat is overtaken, but {overtaken}")
-        print(f"remark: overtaken: {overtaken}" if overtaken else "ok: no heartbeat has overtaken another")
+        check(not overtaken, f"no heartbeat is overtaken, but {overtaken}")
+        print("ok: no heartbeat has overtaken another")
 
     def every_heartbeat_came(self, limit_s: float) -> None:
         for stream in self.streams:
@@ -182,15 +225,17 @@ def play(program: Path, slack_s: float) -> None:
     trial.arp_and_ntp_are_no_reason_to_yield()
     trial.heartbeats_are()
     trial.gates_hold_only_other_traffic()
+    trial.fragments_are_held_together()
     trial.urgent_traffic_goes_twice()
     for part in ["gate", "daemon"]:
         for fault in [signal.SIGSTOP, signal.SIGKILL]:
             check(any(trial.fails_open(part, fault) for _ in range(5)), "a fault meets a held heartbeat")
     trial.a_stopped_gate_leaves_nothing()
-    trial.heartbeats_came_in_order(is_required=slack_s == 0)
+    trial.heartbeats_came_in_order()
     # With the rules gone, a new heartbeat can overtake those that are still held.
     trial.a_gate_without_its_rules_says_so()
     trial.every_heartbeat_came(PERIOD_S + slack_s)
+    trial.nothing_overtakes_in_a_late_lane()
 
 
 def main() -> None:

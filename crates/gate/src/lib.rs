@@ -1,17 +1,19 @@
 //! The gate holds a host's other traffic during Driftnet's spells, and lets it go in the rests between them.
 //!
 //! ```text
-//!            |        spell        |      rest      |        spell        |      rest      |
-//! relayed  ###########################...........###########################..............#
-//! own      ################################......###############################..........#
+//!            |             spell             |   rest   |
+//! comes      a       b    c             d      e
+//! own                                        a bc  d e
+//! relayed                                      abcde
 //! ```
 //!
 //! Traffic waits in one of two [`Lane`]s, each of them first in, first out. A flow keeps to one lane, and so stays in order.
 //! This crate only decides when the lanes are shut, from the rests that the station publishes. The kernel's queues hold
-//! the packets on a real host, and the radio's model does in the lab. `journal/590` compares the rules that were tried.
+//! the packets on a real host, and the radio's model does in the lab. `journal/590` and `journal/640` compare the rules
+//! that were tried.
 //!
 //! Invariants:
-//! - A [`Closure`] states its own end, and nothing lengthens it. So a gate that stops running is open.
+//! - A [`Closure`] states its own end, and a later one holds only later packets. So a gate that stops running is open.
 //! - No closure lasts over one period, or over [`LONGEST_HOLD`], whatever rests are published.
 
 pub mod notice;
@@ -21,36 +23,32 @@ use std::{ops::Range, time::Duration};
 use driftnet_base::{Rests, Rng, Time, millis};
 
 /// Vessel control may wait 250 ms at each hop, and some of that goes in waiting for the air.
-pub const LONGEST_HOLD: Duration = millis(230);
-/// The lanes shut this long before a rest ends, so that the last frame through has time for a try or two.
+pub const LONGEST_HOLD: Duration = millis(240);
+/// The lanes shut this long before a rest ends, so that the last frame through has time for a few tries.
 const LAST_CALL: Duration = millis(5);
 /// In a spell that is longer than a hold may be, the lanes shut late enough to leave this much for spreading.
-const LEAST_SPREAD: Duration = millis(10);
-/// A gate that wakes late does not shut for less than this.
-const SHORTEST_CLOSURE: Duration = millis(1);
+const LEAST_SPREAD: Duration = millis(5);
+/// What a host sends within this time leaves together.
+const STEP: Duration = millis(20);
+/// Own traffic is this much denser at the start of a rest, and thinner at its end, where it has the least time for retries.
+const EARLY_BIAS: f64 = 0.25;
+/// Relayed traffic goes in this first part of a rest, to cross more hops before the rest ends.
+const RELAYED_SPREAD: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// What this host's own programs send.
+    /// What this host's own programs send. A whole period of it is played back in the rest, as much faster as that takes.
+    /// So it is spread evenly, and a busy host has no burst that could run on into the next spell.
     Own,
-    /// What it forwards for others.
+    /// What it forwards for others. That all goes at one random moment, and what comes later in the rest goes at once.
     Relayed,
 }
 
 impl Lane {
     pub const ALL: [Self; 2] = [Self::Own, Self::Relayed];
-
-    /// The lane opens at a random moment in this first part of a rest, so that hosts which cannot hear each other seldom
-    /// start together. Relayed traffic goes early, to cross more hops before the rest ends.
-    fn spread(self) -> f64 {
-        match self {
-            Self::Own => 0.8,
-            Self::Relayed => 0.3,
-        }
-    }
 }
 
-/// The lanes are shut from the moment at which this was decided, each until its own time.
+/// What comes to a lane from now until the next closure waits until the lane's time, which may have passed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Closure([Time; Lane::ALL.len()]);
 
@@ -83,7 +81,11 @@ impl Gate {
     /// Replaces the last word. Rests that leave no spell, or no time to send in, count as none.
     pub fn handle_rests(&mut self, now: Time, rests: Option<Rests>) {
         self.rests = rests.filter(|rests| LAST_CALL < rests.length && rests.length < rests.period);
-        self.idle_until = self.rests.map_or(Time::NEVER, |_| now.max(self.last.ends()));
+        self.idle_until = match self.rests {
+            None => Time::NEVER,
+            Some(_) if self.idle_until > now + STEP => now,
+            Some(_) => self.idle_until,
+        };
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -99,23 +101,35 @@ impl Gate {
             return None;
         };
         let open = next_opening(rests, now);
-        let (wait, longest) = (open.start - now, LONGEST_HOLD.min(rests.period));
-        if wait < SHORTEST_CLOSURE {
-            self.idle_until = open.end;
-            return None;
-        }
-        let too_early_by = wait.saturating_sub(LONGEST_HOLD - LEAST_SPREAD);
+        let too_early_by = (open.start - now).saturating_sub(LONGEST_HOLD - LEAST_SPREAD);
         if !too_early_by.is_zero() {
             self.idle_until = now + too_early_by;
             return None;
         }
-        self.last = Closure(Lane::ALL.map(|lane| {
-            let spread = (open.end - open.start).mul_f64(lane.spread()).min(longest - wait);
-            open.start.between(&mut self.rng, Duration::ZERO, spread)
-        }));
-        self.idle_until = open.end;
-        Some(self.last)
+        self.idle_until = open.end.min(now + STEP);
+        // Each moment is drawn, so that hosts which cannot hear each other seldom start together.
+        let [earliest, latest] = [now, self.idle_until].map(|comes| played_back(rests, open.end, comes));
+        let own = earliest.between(&mut self.rng, Duration::ZERO, latest - earliest);
+        let relayed = match self.last.opens(Lane::Relayed) {
+            drawn if drawn > now || now >= open.start => drawn,
+            _ => open.start.between(
+                &mut self.rng,
+                Duration::ZERO,
+                (open.end - open.start).mul_f64(RELAYED_SPREAD),
+            ),
+        };
+        let (limit, last) = (now + LONGEST_HOLD.min(rests.period), self.last);
+        self.last =
+            Closure(Lane::ALL.map(|lane| [own, relayed][lane as usize].min(limit).max(last.opens(lane))));
+        Some(self.last).filter(|closure| closure.ends() > now)
     }
+}
+
+/// When a host's own packet that `comes` in the period before a `last_call` goes.
+fn played_back(rests: Rests, last_call: Time, comes: Time) -> Time {
+    let left = (last_call - comes).div_duration_f64(rests.period);
+    let ahead = (rests.length - LAST_CALL).mul_f64((left + EARLY_BIAS * left * (1.0 - left)).min(1.0));
+    comes + (last_call - comes).saturating_sub(ahead)
 }
 
 /// The first stretch of a rest in which traffic may go that is not yet over. It starts no earlier than `now`.

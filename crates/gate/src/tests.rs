@@ -29,25 +29,47 @@ fn told(rests: Option<Rests>) -> Gate {
     gate
 }
 
+/// When a packet that comes at each millisecond leaves.
+fn departures(rests: Option<Rests>, lane: Lane, until_ms: u64) -> Vec<(Time, Time)> {
+    let (mut gate, mut opens) = (told(rests), at(0));
+    let leaves = |comes: Time| {
+        // The station repeats its word, which must change nothing.
+        if comes.0.is_multiple_of(100_000) {
+            gate.handle_rests(comes, rests);
+        }
+        opens = run(&mut gate, Time(comes.0 + 1)).last().map_or(opens, |(_, closure)| closure.opens(lane));
+        (comes, opens.max(comes))
+    };
+    (0..until_ms).map(at).map(leaves).collect()
+}
+
+fn ms_into_the_rest(leaves: Time) -> u64 {
+    (leaves.0 + 70_000) / 1000 % 200
+}
+
 #[test]
-fn it_is_shut_in_every_spell_and_opens_in_every_rest() {
-    let closures = run(&mut told(usual(10_000)), at(9_900));
-    assert_eq!(closures.len(), 50);
-    for (period, (from, closure)) in (0..).zip(closures) {
-        assert!(from <= at(period * 200) && from + LAST_CALL >= at(period * 200));
-        let rest = at(period * 200 + 130)..at(period * 200 + 200);
-        assert!(Lane::ALL.iter().all(|&lane| rest.contains(&closure.opens(lane))));
+fn every_packet_leaves_in_order_in_the_next_rest_and_before_its_last_call() {
+    for lane in Lane::ALL {
+        let all = departures(usual(20_000), lane, 10_000);
+        assert!(all.is_sorted_by_key(|&(_, leaves)| leaves));
+        assert!(
+            all.iter().all(|&(comes, leaves)| ms_into_the_rest(leaves) <= 65 && leaves - comes < millis(160))
+        );
     }
 }
 
 #[test]
-fn openings_are_spread_and_relayed_traffic_goes_early() {
-    let closures = run(&mut told(usual(100_000)), at(100_000));
-    let [own, relayed] = Lane::ALL.map(|lane| {
-        let into_the_rest = closures.iter().map(|(_, closure)| closure.opens(lane).0 / 1000 % 200 - 130);
-        (into_the_rest.clone().min().unwrap(), into_the_rest.max().unwrap())
-    });
-    assert!(own.0 < 2 && own.1 > 45 && relayed.0 < 2 && (15..30).contains(&relayed.1), "{own:?} {relayed:?}");
+fn own_traffic_is_spread_over_each_rest_and_relayed_traffic_goes_early() {
+    let own = departures(usual(200_000), Lane::Own, 100_000);
+    for period in own[195..].chunks_exact(200) {
+        let most_together = period.chunk_by(|one, next| one.1 == next.1).map(<[_]>::len).max();
+        assert!(most_together <= Some(20) && period[199].1 - period[0].1 > millis(55));
+    }
+    let in_the_first_half = own.iter().filter(|it| ms_into_the_rest(it.1) < 33).count();
+    assert!((53_000..60_000).contains(&in_the_first_half), "{in_the_first_half}");
+    let relayed = departures(usual(200_000), Lane::Relayed, 100_000);
+    let held = || relayed.iter().filter(|(comes, leaves)| leaves > comes).map(|it| ms_into_the_rest(it.1));
+    assert_eq!((held().min(), held().max()), (Some(0), Some(19)));
 }
 
 #[test]
@@ -63,15 +85,15 @@ fn it_stays_open_once_the_word_has_expired_or_been_withdrawn() {
 #[test]
 fn a_gate_that_wakes_late_shuts_only_until_the_next_rest() {
     let mut gate = told(usual(9000));
-    assert_eq!(gate.poll_closure(at(1150)), None);
-    assert!((at(1530)..at(1600)).contains(&gate.poll_closure(at(1500)).unwrap().ends()));
+    assert!(gate.poll_closure(at(1150)).is_some_and(|closure| closure.ends() < at(1195)));
+    assert!((at(1530)..at(1595)).contains(&gate.poll_closure(at(1500)).unwrap().ends()));
 }
 
 #[test]
 fn in_a_long_spell_it_holds_only_what_can_wait_for_the_rest() {
     let rests = Rests { first: at(500), length: millis(500), period: seconds(1), until: at(9000) };
     let (from, closure) = run(&mut told(Some(rests)), at(1000))[0];
-    assert!(from == at(280) && (at(500)..=at(510)).contains(&closure.ends()));
+    assert!(from == at(265) && (at(500)..=at(505)).contains(&closure.ends()));
 }
 
 fn any_rests() -> impl Strategy<Value = Rests> {
@@ -86,7 +108,7 @@ fn any_rests() -> impl Strategy<Value = Rests> {
 
 proptest! {
     #[test]
-    fn no_words_make_closures_overlap_or_outlast_a_period(
+    fn no_words_make_a_packet_wait_for_over_a_period(
         words in prop::collection::vec((0..500_u64, any_rests()), 1..20),
     ) {
         let (mut gate, mut now, mut open_at) = (Gate::new(1), at(0), at(0));
@@ -94,7 +116,9 @@ proptest! {
             gate.handle_rests(now, Some(rests));
             now += millis(lasts_ms);
             for (from, closure) in run(&mut gate, now) {
-                prop_assert!(from >= open_at && closure.ends() - from <= LONGEST_HOLD.min(rests.period));
+                // A packet waits behind those that an earlier word holds, whatever the period is now.
+                prop_assert!(closure.ends() <= open_at.max(from + rests.period));
+                prop_assert!(closure.ends() >= open_at && closure.ends() - from <= LONGEST_HOLD);
                 open_at = closure.ends();
             }
         }

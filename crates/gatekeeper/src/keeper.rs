@@ -38,6 +38,8 @@ pub struct Keeper<'a> {
     proof: Proof,
     exempt_ports: BTreeSet<u16>,
     has_worked: bool,
+    /// Whether the rules may be leading traffic into the lanes.
+    is_in_the_path: bool,
 }
 
 /// The stream becomes readable when the gate is told to stop.
@@ -57,6 +59,7 @@ impl<'a> Keeper<'a> {
             proof: Proof::default(),
             exempt_ports: BTreeSet::new(),
             has_worked: false,
+            is_in_the_path: false,
             plumbing,
             socket,
         })
@@ -118,11 +121,19 @@ impl<'a> Keeper<'a> {
     fn shut_or_test(&mut self) -> Result<()> {
         if let Some(closure) = self.gate.poll_closure(now()) {
             self.lanes.shut(Lane::ALL.map(|lane| closure.opens(lane)))?;
+            self.is_in_the_path = true;
+            if !self.proof.wants_a_marker(now(), self.lanes.open_at()) {
+                return Ok(());
+            }
         } else if now() >= self.proof.next_test {
+            if std::mem::take(&mut self.is_in_the_path) {
+                self.plumbing.leave_the_path()?;
+            }
             self.lanes.test(now() + TEST_HOLD)?;
         } else {
             return Ok(());
         }
+        self.lanes.send_marker();
         self.proof.note_sent(now());
         Ok(sd_notify::notify(&[NotifyState::Watchdog])?)
     }

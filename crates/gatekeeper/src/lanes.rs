@@ -66,8 +66,6 @@ impl Lanes {
 
     /// Holds other traffic until these times.
     pub fn shut(&mut self, until: Openings) -> Result<()> {
-        // The lease comes first. If the gate died between the two, the last one would end in mid-closure, and packets
-        // would overtake those that are held.
         self.signal(LEASE_TAG, &[]);
         self.fill(until)
     }
@@ -78,14 +76,19 @@ impl Lanes {
     }
 
     fn fill(&mut self, until: Openings) -> Result<()> {
-        for (queue, until) in self.queues.iter_mut().zip(until) {
-            queue.fill(until, &self.ballast).context("a lane's device is gone or down")?;
-        }
-        self.signal(
-            MARKER_TAG,
-            self.queues.each_ref().map(|queue| queue.drained_at.0.to_be_bytes()).as_flattened(),
-        );
-        Ok(())
+        let mut queues = self.queues.iter_mut().zip(until);
+        let filled = queues.try_for_each(|(queue, until)| queue.fill(until, &self.ballast));
+        filled.context("a lane's device is gone or down")
+    }
+
+    /// When the first lane opens.
+    pub fn open_at(&self) -> Time {
+        self.queues.iter().map(|queue| queue.drained_at).min().expect("there are lanes")
+    }
+
+    pub fn send_marker(&self) {
+        let due_times = self.queues.each_ref().map(|queue| queue.drained_at.0.to_be_bytes());
+        self.signal(MARKER_TAG, due_times.as_flattened());
     }
 
     /// The kernel reports the rules' drop as an error. Whether all went well shows when a marker leaves the lanes.
@@ -107,11 +110,19 @@ impl Lanes {
             read => read.context("a lane's device is gone or down")?,
         };
         let (due_times, _) = marker[DUE_TIMES..].as_chunks();
-        Ok(Some(Time(u64::from_be_bytes(due_times[lane as usize]))))
+        let due = Time(u64::from_be_bytes(due_times[lane as usize]));
+        self.queues[lane as usize].run_late_by(now() - due);
+        Ok(Some(due))
     }
 }
 
 impl Queue {
+    /// The packets among the ballast take time too, and so do the kernel's late timers. A lane is hardly ever idle in a
+    /// delivery, so that would add up unless less ballast followed.
+    fn run_late_by(&mut self, late: Duration) {
+        self.drained_at = (self.drained_at + late).min(now() + DEPTH);
+    }
+
     /// The clock is read for each piece, so a gate that is held up meanwhile sends no ballast for time that has passed.
     fn fill(&mut self, until: Time, ballast: &[u8]) -> io::Result<()> {
         loop {

@@ -8,12 +8,15 @@
 //! Each lane is an IFB device, which hands a packet back to the interface that it came from, and drops any other.
 //!
 //! The kernel keeps two limits by itself. A queue is too small to hold anything for over a quarter of a second. And the
-//! rules lead traffic there only during a lease, which each closure renews, so a gate that is idle or dead is not in the path.
+//! rules lead traffic there only during a lease, which each closure renews, so a gate that is idle or dead leaves the path.
+//!
+//! Invariant: the lease ends only once the lanes are empty, or later packets would overtake those in them. A busy kernel
+//! drains them late, so a live gate looks, and a dead gate's lease outlasts any such delay.
 
 use std::{process::Command, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use driftnet_base::millis;
+use driftnet_base::{millis, seconds};
 use driftnet_gate::Lane;
 use nix::net::if_::if_nametoindex;
 
@@ -23,7 +26,12 @@ pub const RATE: u32 = 4;
 pub const BURST: Duration = millis(1);
 /// A full queue takes this long to drain.
 pub const DEPTH: Duration = millis(250);
-const LEASE: Duration = millis(300);
+const LEASE: Duration = seconds(30);
+/// The lanes are looked at this often until they are empty. Under a flood they never are, so the looks are counted.
+const LOOK_EVERY: Duration = millis(20);
+const MOST_LOOKS: u32 = 75;
+/// The fragments of a datagram follow each other at once. This is how long the first vouches for the others.
+const FRAGMENTS: Duration = millis(500);
 
 /// The EtherType that IEEE 802 sets aside for local experiments. Ballast and markers have it, and never reach the air.
 pub const ETHERTYPE: u16 = 0x88b5;
@@ -72,25 +80,32 @@ impl Plumbing {
     }
 
     fn rules(&self) -> String {
-        let (table, radio, lease_ms) = (self.table(), &self.radio, LEASE.as_millis());
+        let (table, radio) = (self.table(), &self.radio);
+        let (lease_ms, fragments_ms) = (LEASE.as_millis(), FRAGMENTS.as_millis());
         let [own, relayed] = Lane::ALL.map(|lane| self.device(lane));
         let marker = format!("ether type {ETHERTYPE:#x} @ll,112,32");
         // Only a packet from a program on this host has a user.
         let is_own = format!("meta skuid 0-{}", u32::MAX);
+        // Only the first fragment of a datagram has the ports.
+        let (datagram, is_cut) = ("ip saddr . ip daddr . ip id", "ip frag-off & 0x2000 != 0");
+        let vouch = format!("update @fragments {{ {datagram} timeout {fragments_ms}ms }}");
         // The chain comes last, since a packet that returns from a lane meets no chain again.
         // An urgent packet's copy is an ordinary one, or every relay would copy it again. It meets these rules from the top.
         format!(
             r#"table {table} {{
                 set lease {{ type iface_index; flags dynamic, timeout; size 8; }}
                 set ports {{ type inet_service; }}
+                set fragments {{ typeof {datagram}; flags dynamic, timeout; size 65535; }}
                 chain egress {{
                     type filter hook egress device "{radio}" priority 1000000
                     {marker} {LEASE_TAG:#x} update @lease {{ meta oif timeout {lease_ms}ms }} drop
                     {marker} {MARKER_TAG:#x} dup to "{own}" dup to "{relayed}" drop
                     meta oif != @lease accept
+                    {is_cut} udp sport @ports {vouch}
+                    {is_cut} udp dport @ports {vouch}
                     udp sport @ports accept
                     udp dport @ports accept
-                    ip frag-off & 0x1fff != 0 accept
+                    ip frag-off & 0x1fff != 0 {datagram} @fragments accept
                     ether type {{ arp, 0x888e }} accept
                     icmpv6 type {{ nd-neighbor-solicit, nd-neighbor-advert }} accept
                     ip dscp ef {is_own} ip dscp set cs0 dup to "{radio}" ip dscp set ef accept
@@ -109,31 +124,57 @@ impl Plumbing {
         nft(&format!("add element {} ports {{ {port} }}", self.table()))
     }
 
-    /// Also removes what a gate that was killed has left. The lease ends and the queues drain first, so that no packet
-    /// is lost or overtaken.
+    /// Ends the lease, so that traffic no longer passes through the lanes.
+    pub fn leave_the_path(&self) -> Result<()> {
+        self.await_empty_lanes()?;
+        nft(&format!("flush set {} lease", self.table())).context("were the gate's rules removed?")
+    }
+
+    /// Also removes what a gate that was killed has left. No packet is lost or overtaken.
     pub fn remove(&self) -> Result<()> {
-        let mut devices = Lane::ALL.map(|lane| self.device(lane)).to_vec();
-        devices.retain(|device| if_nametoindex(device.as_str()).is_ok());
-        if !devices.is_empty() {
-            thread::sleep(LEASE + DEPTH);
-        }
+        self.await_empty_lanes()?;
         nft(&format!("add table {0}; delete table {0}", self.table()))?;
-        devices.iter().try_for_each(|device| run(&format!("ip link delete {device}")))
+        self.await_empty_lanes()?;
+        self.present_devices().try_for_each(|device| run(&format!("ip link delete {device}")).map(drop))
+    }
+
+    fn present_devices(&self) -> impl Iterator<Item = String> {
+        let devices = Lane::ALL.into_iter().map(|lane| self.device(lane));
+        devices.filter(|device| if_nametoindex(device.as_str()).is_ok())
+    }
+
+    fn await_empty_lanes(&self) -> Result<()> {
+        let mut looks = 0;
+        for device in self.present_devices() {
+            while looks < MOST_LOOKS && holds_anything(&device)? {
+                looks += 1;
+                thread::sleep(LOOK_EVERY);
+            }
+        }
+        Ok(())
     }
 }
 
-fn nft(script: &str) -> Result<()> {
-    finish(Command::new("nft").arg(script)).context("the gate needs nftables, Linux 5.16 and CAP_NET_ADMIN")
+fn holds_anything(device: &str) -> Result<bool> {
+    let queues = run(&format!("tc -json -statistics qdisc show dev {device}"))?;
+    let queues: Vec<serde_json::Value> = serde_json::from_slice(&queues).context("`tc` printed no JSON")?;
+    Ok(queues.iter().any(|queue| queue["backlog"].as_u64() > Some(0)))
 }
 
-fn run(line: &str) -> Result<()> {
+fn nft(script: &str) -> Result<()> {
+    let done = finish(Command::new("nft").arg(script));
+    done.map(drop).context("the gate needs nftables, Linux 5.16 and CAP_NET_ADMIN")
+}
+
+fn run(line: &str) -> Result<Vec<u8>> {
     let mut words = line.split(' ');
     let program = words.next().expect("a split gives at least one");
     finish(Command::new(program).args(words)).with_context(|| format!("`{line}` failed"))
 }
 
-fn finish(command: &mut Command) -> Result<()> {
+/// Returns what the command printed.
+fn finish(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
+    Ok(output.stdout)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, millis, seconds};
-use driftnet_gate::Lane;
+use driftnet_gate::{LONGEST_HOLD, Lane};
 
 /// A gate with no rests to keep tests its lanes this often, for this long.
 const TEST_EVERY: Duration = seconds(1);
@@ -20,13 +20,20 @@ const MOST_MISSED: u32 = 4;
 pub struct Proof {
     good_until: [Time; Lane::ALL.len()],
     missed: [u32; Lane::ALL.len()],
+    next_marker: Time,
     pub next_test: Time,
 }
 
 impl Proof {
+    /// Whether a marker should follow the ballast, in lanes of which the first opens then. One that is hardly held proves
+    /// nothing, and one that follows another would be counted as missed while that is still held.
+    pub fn wants_a_marker(&self, now: Time, open_at: Time) -> bool {
+        now >= self.next_marker && open_at > now + 2 * EARLY
+    }
+
     pub fn note_sent(&mut self, now: Time) {
         self.missed.iter_mut().for_each(|missed| *missed += 1);
-        self.next_test = now + TEST_EVERY;
+        (self.next_marker, self.next_test) = (now + LONGEST_HOLD, now + TEST_EVERY);
     }
 
     pub fn note_seen(&mut self, now: Time, lane: Lane, due: Time) {
