@@ -4,11 +4,13 @@
 //! - `hosts`: what the neighbours say of theirs, and of their gates.
 //! - `sightings`: who has seen steady traffic, anywhere in the fleet.
 //! - `policy`: the [`Spells`] that follow, which the transfer keeps to.
+//! - `gated`: the longer spells of a station among gates.
 //!
 //! Invariants:
 //! - A station that knows of no other traffic and has no gate says nothing, and throws no dice.
 //! - No word makes a station take more air than it would in silence, or less than the least cap's share.
 
+mod gated;
 mod hosts;
 mod policy;
 mod sensor;
@@ -86,8 +88,16 @@ pub(crate) struct Yielding {
 struct News {
     tell_at: Time,
     tellings_left: u8,
+    /// Each telling comes between one and two such times after the last.
+    spread: Duration,
     /// No neighbour can tell it.
     is_own: bool,
+}
+
+impl News {
+    fn new(cx: &mut Context, spread: Duration, is_own: bool) -> Self {
+        Self { tell_at: cx.between(Duration::ZERO, spread), tellings_left: TELLINGS, spread, is_own }
+    }
 }
 
 const NOT_YIELDING: YieldStatus = YieldStatus {
@@ -142,6 +152,10 @@ impl Yielding {
     }
 
     pub fn handle_gate(&mut self, now: Time, works: bool) {
+        // A greeting that went before the next review would deny a gate that has just begun to work.
+        if works && now >= self.gate_works_until {
+            self.review_at = now;
+        }
         self.gate_works_until = if works { now + timers::GATE_LIFETIME } else { now };
     }
 
@@ -199,8 +213,10 @@ impl Yielding {
         if is_stricter {
             let is_own = before.witness.is_none() && status.witness == Some(cx.id)
                 || self.gates == Gates::None && had_gates > Gates::None;
-            let tell_at = cx.between(Duration::ZERO, timers::NEWS_SPREAD);
-            self.news = Some(News { tell_at, tellings_left: TELLINGS, is_own });
+            self.news = Some(News::new(cx, timers::NEWS_SPREAD, is_own));
+        } else if had_gates == Gates::None && self.gates > Gates::None && self.news.is_none() {
+            // In a crowd the next greeting may be minutes away, and until then spells stay short for two hops around.
+            self.news = Some(News::new(cx, timers::GOOD_NEWS_SPREAD, true));
         }
         true
     }
@@ -244,7 +260,7 @@ impl Yielding {
         };
         let is_near_long_spells = self.gates == Gates::AllInRange || self.hosts.any_is_among_gates();
         self.gated_spells =
-            policy::long(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
+            gated::spells(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
         let spells = long
             .unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest()));
@@ -268,7 +284,7 @@ impl Yielding {
     /// Whether to send the [word](Self::word) now, in a frame of its own.
     pub fn has_news(&mut self, cx: &mut Context, crowd: usize) -> bool {
         let Some(news) = self.news.as_mut().filter(|news| cx.now >= news.tell_at) else { return false };
-        news.tell_at = cx.between(timers::NEWS_SPREAD, 2 * timers::NEWS_SPREAD);
+        news.tell_at = cx.between(news.spread, 2 * news.spread);
         news.tellings_left -= 1;
         let speaks = news.is_own || crowd::speaks(&mut cx.rng, TELLERS, crowd);
         self.news.take_if(|news| news.tellings_left == 0);

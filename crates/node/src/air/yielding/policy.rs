@@ -29,12 +29,6 @@ const USUAL_LENGTH: usize = 200;
 const LONGER_TRIES: u32 = 2;
 /// Short spells take a whole number of these parts of the air, so that neighbours agree on the period.
 const PARTS: f64 = 20.0;
-/// Long rests must hold all of the traffic, so they take this many times the load. They take this share at least, in
-/// which the last retries end.
-const LONG_RESTS_FOR_LOAD: f64 = 3.05;
-const LEAST_LONG_RESTS: f64 = 0.1;
-/// Long rests take this much more beside relayed messages, whose hops crowd together in them.
-const LONG_RESTS_FOR_RELAYS: f64 = 0.16;
 
 /// For a station that has a host without a gate within two hops. Other frames have up to `frame_length` bytes.
 pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool, frame_length: usize) -> Spells {
@@ -52,13 +46,6 @@ pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool, frame_length: us
         period: (usual.period + LONGER_TRIES * longer).min(usual.length().div_f64(LEAST_SHARE)),
         ..usual
     }
-}
-
-/// For a station among gates. There are none under a cap, or if a symbol is too long for them.
-pub(super) fn long(radio: &Radio, load: f64, is_relayed: bool) -> Option<Spells> {
-    let for_relays = if is_relayed { LONG_RESTS_FOR_RELAYS } else { 0.0 };
-    let share = 1.0 - (LONG_RESTS_FOR_LOAD * load).max(LEAST_LONG_RESTS) - for_relays;
-    Spells::gated(timers::LONG_PERIOD, share, radio.bare_airtime(MAX_DATAGRAM)).filter(|_| !radio.is_capped())
 }
 
 #[cfg(test)]

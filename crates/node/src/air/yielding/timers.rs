@@ -27,6 +27,8 @@ pub(super) const EACH_HOP: Duration = seconds(2);
 pub(super) const REVIEW_INTERVAL: Duration = millis(900);
 /// News is told at a random moment within this time, and again as long after.
 pub(super) const NEWS_SPREAD: Duration = millis(500);
+/// The same for news that a gate works, which a whole crowd may have at once.
+pub(super) const GOOD_NEWS_SPREAD: Duration = seconds(8);
 /// A neighbour's word on the gates beyond it counts for this long. Any delegate repeats it in each round.
 pub(super) const GATES_BEYOND_LIFETIME: Duration = seconds(60);
 /// This station's gate counts as working for this long after the host has said so.
@@ -40,5 +42,5 @@ pub(super) const RESTS_FORETOLD: Duration = seconds(2);
 pub(super) const SHORT_SPELL: Duration = millis(12);
 /// A relayed message must get through at every hop, so four of its tries should outlast the spell.
 pub(super) const SHORTEST_SPELL: Duration = millis(6);
-/// A long spell and its rest, which is about the longest that a gate holds a message.
-pub(super) const LONG_PERIOD: Duration = millis(200);
+/// A long spell and its rest. A gate holds a message for little longer than the spell.
+pub(super) const LONG_PERIOD: Duration = millis(250);
