@@ -111,6 +111,10 @@ pub enum Happening {
     RadioOff,
     #[serde(rename = "radio-on")]
     RadioOn,
+    #[serde(rename = "gate-off")]
+    GateOff,
+    #[serde(rename = "gate-on")]
+    GateOn,
     /// A cut, a heal, a change of loss or a switch on one of several radios.
     #[serde(rename = "one-radio")]
     OneRadio {

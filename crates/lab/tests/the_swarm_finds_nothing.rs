@@ -156,6 +156,14 @@ fn under_orders_about_the_air() {
     play(seeds);
 }
 
+#[test]
+fn among_gates_that_die() {
+    let seeds = swarm::GATES.start..swarm::GATES.start + 20;
+    let drawn = swarm::drawn(seeds.clone()).unwrap();
+    assert!(drawn.count("radios", "gates") == 20 && drawn.count("events", "gate-off") > 5);
+    play(seeds);
+}
+
 /// See journal/bugs/20.54-a-few-random-fleets-break-the-cap.md.
 #[test]
 fn where_several_holders_probe_at_once() {

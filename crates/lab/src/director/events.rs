@@ -267,6 +267,8 @@ impl Director<'_> {
             Action::Radio { loss, .. } => Happening::Radio { loss: loss.0 },
             Action::RadioOff { .. } => Happening::RadioOff,
             Action::RadioOn { .. } => Happening::RadioOn,
+            Action::GateOff { .. } => Happening::GateOff,
+            Action::GateOn { .. } => Happening::GateOn,
             Action::Hostile { tactic, charge, .. } => {
                 Happening::Hostile { tactic, charge: charge.unwrap_or_default() }
             }
@@ -386,6 +388,8 @@ fn change_the_air(media: &mut Media, radio: Option<RadioNumber>, event: &Happeni
             Happening::Radio { loss } => medium.set_loss(stations, loss),
             Happening::RadioOff => medium.switch(stations, false),
             Happening::RadioOn => medium.switch(stations, true),
+            Happening::GateOff => medium.switch_gates(stations, false),
+            Happening::GateOn => medium.switch_gates(stations, true),
             _ => {}
         }),
     }

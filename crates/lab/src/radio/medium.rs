@@ -276,7 +276,18 @@ impl Medium {
 
     /// Tells the station's gate of its rests, in the radio's time. Other traffic that is played alone meets no rests.
     pub fn publish_rests(&mut self, station: Station, rests: Option<driftnet_base::Rests>) {
-        self.others.iter_mut().for_each(|others| others.publish_rests(self.now, station, rests));
+        self.others.iter_mut().for_each(|others| others.gates.publish(self.now, station, rests));
+    }
+
+    /// A gate that is off holds nothing more, as if it had been killed or never installed.
+    pub fn switch_gates(&mut self, stations: &[Station], is_on: bool) {
+        if let Some(others) = &mut self.others {
+            stations.iter().for_each(|&station| others.gates.switch(self.now, station, is_on));
+        }
+    }
+
+    pub fn gate_works(&self, station: Station) -> bool {
+        self.others.as_ref().is_some_and(|others| others.gates.works(station))
     }
 
     /// Lends out other traffic, which there must be.

@@ -82,11 +82,15 @@ struct Hosts {
 
 impl Hosts {
     fn pass_on_the_rests(&self, models: &Mutex<Models<Bytes>>, clock: Clock) {
+        let mut works = Vec::new();
+        for medium in lock(models).media().of(Some(self.radio)) {
+            works.extend((0..self.gates.len()).map(|station| medium.gate_works(station)));
+        }
         let told = self
             .gates
             .iter()
             .enumerate()
-            .filter_map(|(station, gate)| Some((station, last_rests(gate, clock)?)));
+            .filter_map(|(station, gate)| Some((station, last_rests(gate, works[station], clock)?)));
         let told = Vec::from_iter(told);
         for medium in lock(models).media().of(Some(self.radio)) {
             told.iter().for_each(|&(station, rests)| medium.publish_rests(station, rests));
@@ -102,12 +106,13 @@ impl Hosts {
     }
 }
 
-/// Answers the notices that are waiting, and returns the rests of the last in the run's time. A modelled gate always works.
-fn last_rests(gate: &UnixDatagram, clock: Clock) -> Option<Option<Rests>> {
+/// Answers the notices that are waiting, and returns the rests of the last in the run's time.
+fn last_rests(gate: &UnixDatagram, works: bool, clock: Clock) -> Option<Option<Rests>> {
     let (mut buffer, mut last) = ([0; LONGEST_DATAGRAM], None);
     while let Ok((length, daemon)) = gate.recv_from(&mut buffer) {
         last = serde_json::from_slice::<Notice>(&buffer[..length]).ok();
-        let answer = serde_json::to_vec(&Answer { works_until_us: u64::MAX }).expect("it is plain data");
+        let answer = serde_json::to_vec(&Answer { works_until_us: if works { u64::MAX } else { 0 } })
+            .expect("it is plain data");
         // The daemon may be dead or paused.
         let _ = gate.send_to_addr(&answer, &daemon);
     }

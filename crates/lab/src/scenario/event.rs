@@ -138,6 +138,12 @@ pub enum Action {
         boats: Boats,
         radio: Option<RadioNumber>,
     },
+    GateOff {
+        boats: Boats,
+    },
+    GateOn {
+        boats: Boats,
+    },
     Weather {
         boats: Option<Boats>,
         by: f64,
@@ -346,6 +352,8 @@ impl Action {
             Self::Cut { boats, .. }
             | Self::RadioOff { boats, .. }
             | Self::RadioOn { boats, .. }
+            | Self::GateOff { boats }
+            | Self::GateOn { boats }
             | Self::CutBackhaul { boats }
             | Self::Destroy { boats }
             | Self::Revoke { boats }

@@ -204,6 +204,8 @@ impl SimFleet {
                 let counters =
                     (0..self.boats.len()).map(|station| radio.medium().interface_counters(station));
                 self.world.other_traffic.insert(number, counters.collect());
+                let gates = (0..self.boats.len()).map(|station| radio.medium().gate_works(station));
+                self.world.working_gates.insert(number, gates.collect());
             }
         }
     }

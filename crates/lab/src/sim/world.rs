@@ -56,6 +56,8 @@ pub(super) struct World {
     pub placed_at: Micros,
     /// What each station's interfaces had counted of other traffic by then.
     pub other_traffic: BTreeMap<RadioNumber, Vec<InterfaceCounters>>,
+    /// Which stations' gates worked by then.
+    pub working_gates: BTreeMap<RadioNumber, Vec<bool>>,
     pub releases: BTreeMap<Version, Release>,
     pub codewords: Codewords,
     /// Each published model's hash as the history gives it, by the hash of its index. Both cover every
@@ -96,6 +98,7 @@ impl World {
             points: scenario.chart.points(),
             placed_at: 0,
             other_traffic: BTreeMap::new(),
+            working_gates: BTreeMap::new(),
             releases: BTreeMap::new(),
             codewords: Codewords::default(),
             hashes: BTreeMap::new(),

@@ -62,6 +62,7 @@ fn settings(
         ("radios", "corruption", radio.corrupt.0 > 0.0),
         ("radios", "cap", radio.share.is_some()),
         ("radios", "other traffic", radio.other_traffic.is_on()),
+        ("radios", "gates", radio.other_traffic.is_gated()),
         ("radios", "several", !radios.is_empty()),
         ("stations", "wall clock", fleet.shore_keeps_time),
         ("stations", "no gnss", !fleet.gnss),

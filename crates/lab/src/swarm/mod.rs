@@ -9,6 +9,7 @@ mod copies;
 mod drawn;
 mod exceptions;
 mod fleet;
+mod gates;
 mod history;
 mod holds;
 mod images;
@@ -74,6 +75,8 @@ pub const SEVERAL_RADIOS: Range<u64> = 700_000_000..800_000_000;
 pub const AIR_ORDERS: Range<u64> = 500_000_000..600_000_000;
 /// These seeds also draw other traffic.
 pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
+/// Those of them also draw gates, which some boats lack and which die.
+pub const GATES: Range<u64> = 850_000_000..900_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -195,6 +198,9 @@ impl Draw {
             || crosses("swarm's other traffic")
         {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
+        }
+        if GATES.contains(&seed) {
+            scenario = gates::add(&scenario, dice(seed, "swarm's gates", 0));
         }
         if SEVERAL_RADIOS.contains(&seed) || crosses("swarm's radios") {
             scenario = radios::add(&scenario, dice(seed, "swarm's radios", 0));

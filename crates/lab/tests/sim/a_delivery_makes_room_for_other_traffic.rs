@@ -109,3 +109,12 @@ fn gates_make_a_delivery_quicker_and_hold_no_message_for_long() {
     assert!(seconds(&gated) < 0.9 * seconds(&plain) && added_loss(&gated) < 2.0, "{plain:#?} {gated:#?}");
     assert!((0.1..0.25).contains(&gated.other_traffic.unwrap().delay_s));
 }
+
+#[test]
+fn spells_turn_short_around_gates_that_die_and_long_again_when_they_work() {
+    let gated = EVEN.replace(" }", ", gate = 'every-hop' }");
+    let die = event("at = '0s'", "gate-off", "boats = ['boat4', 'boat14', 'boat24']");
+    let work = event("at = '10s'", "gate-on", "boats = 'all'");
+    let [dead, mended] = [vec![die.clone()], vec![die, work]].map(|events| deliver(&gated, &events));
+    assert!(added_loss(&dead) < 4.0 && seconds(&mended) < 0.9 * seconds(&dead), "{dead:#?} {mended:#?}");
+}

@@ -10,7 +10,7 @@ use crate::{
     units::Micros,
 };
 
-pub(super) struct Gates {
+pub(in crate::radio) struct Gates {
     setting: Gate,
     hosts: Vec<Host>,
 }
@@ -19,6 +19,7 @@ struct Host {
     gate: driftnet_gate::Gate,
     /// The latest, which may be over.
     closure: Closure,
+    is_on: bool,
 }
 
 impl Host {
@@ -35,7 +36,11 @@ impl Host {
 impl Gates {
     pub fn new(scenario: &Scenario) -> Self {
         let mut seeds = shifted_dice(scenario.seed, "gates", 0);
-        let host = |_| Host { gate: driftnet_gate::Gate::new(seeds.random()), closure: Closure::default() };
+        let host = |_| Host {
+            gate: driftnet_gate::Gate::new(seeds.random()),
+            closure: Closure::default(),
+            is_on: true,
+        };
         Self {
             setting: scenario.radio.other_traffic.gate,
             hosts: scenario.chart.stations().map(host).collect(),
@@ -43,8 +48,20 @@ impl Gates {
     }
 
     pub fn publish(&mut self, now: Micros, station: Station, rests: Option<Rests>) {
-        self.hosts[station].catch_up(now);
-        self.hosts[station].gate.handle_rests(Time(now), rests);
+        let host = &mut self.hosts[station];
+        host.catch_up(now);
+        host.gate.handle_rests(Time(now), rests.filter(|_| host.is_on));
+    }
+
+    pub fn switch(&mut self, now: Micros, station: Station, is_on: bool) {
+        self.hosts[station].is_on = is_on;
+        if !is_on {
+            self.publish(now, station, None);
+        }
+    }
+
+    pub fn works(&self, station: Station) -> bool {
+        self.setting != Gate::None && self.hosts[station].is_on
     }
 
     /// When a message that comes to the station's host now is handed to its radio.

@@ -15,7 +15,6 @@ mod tally;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use driftnet_base::Rests;
 use driftnet_gate::Lane;
 pub use driftnet_node::InterfaceCounters;
 use rand::RngExt;
@@ -78,7 +77,7 @@ pub(super) struct OtherTraffic {
     jitter_dice: Dice,
     /// The messages that stations have yet to hand to their radios.
     held: BinaryHeap<Reverse<Held>>,
-    gates: Gates,
+    pub gates: Gates,
     /// As on a real interface, a frame counts once however often it is tried, and neither acknowledgements nor frames for
     /// other stations count.
     counters: Vec<InterfaceCounters>,
@@ -154,10 +153,6 @@ impl OtherTraffic {
             self.held.push(Reverse(Held { due, has_met_the_gate: true, ..held }));
         }
         (due == now).then_some(held)
-    }
-
-    pub fn publish_rests(&mut self, now: Micros, station: Station, rests: Option<Rests>) {
-        self.gates.publish(now, station, rests);
     }
 
     fn await_birth(&mut self, now: Micros) {

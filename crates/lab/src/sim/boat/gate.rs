@@ -7,7 +7,7 @@ use super::Boat;
 use crate::{sim::world::World, units::Micros};
 
 impl Boat {
-    /// A simulated gate always works. Returns when the next notice is due, if nothing wakes the daemon before.
+    /// Returns when the next notice is due, if nothing wakes the daemon before.
     pub(super) fn tell_the_gate(&mut self, world: &World) -> Micros {
         let (time, now) = (self.time(), Time(self.now));
         let Some(daemon) = self.daemon.as_mut().filter(|_| !world.gated.is_empty()) else {
@@ -16,7 +16,8 @@ impl Boat {
         if now >= self.told_the_gate_at + NOTICE_EVERY {
             self.told_the_gate_at = now;
             for &(radio, _) in world.radios[self.station].iter().filter(|it| world.gated.contains(&it.0)) {
-                daemon.node.handle_gate(time, radio, true);
+                let works = world.working_gates.get(&radio).is_none_or(|gates| gates[self.station]);
+                daemon.node.handle_gate(time, radio, works);
                 let rests = daemon.node.rests(time, radio).map(|rests| on_another_clock(rests, time, now));
                 self.notices.push((radio, rests));
             }
