@@ -30,8 +30,9 @@ const LAST_CALL: Duration = millis(5);
 const LEAST_SPREAD: Duration = millis(5);
 /// What a host sends within this time leaves together.
 const STEP: Duration = millis(20);
-/// Own traffic is this much denser at the start of a rest, and thinner at its end, where it has the least time for retries.
-const EARLY_BIAS: f64 = 0.25;
+/// Own traffic goes up to this much earlier than an even spread would have it. That thins it out at the end of a rest, where
+/// it has the least time for retries.
+const HEAD_START: Duration = millis(3);
 /// Relayed traffic goes in this first part of a rest, to cross more hops before the rest ends.
 const RELAYED_SPREAD: f64 = 0.3;
 
@@ -128,7 +129,9 @@ impl Gate {
 /// When a host's own packet that `comes` in the period before a `last_call` goes.
 fn played_back(rests: Rests, last_call: Time, comes: Time) -> Time {
     let left = (last_call - comes).div_duration_f64(rests.period);
-    let ahead = (rests.length - LAST_CALL).mul_f64((left + EARLY_BIAS * left * (1.0 - left)).min(1.0));
+    let open_for = rests.length - LAST_CALL;
+    let early_by = HEAD_START.min(open_for / 8).mul_f64(4.0 * left * (1.0 - left).max(0.0));
+    let ahead = (open_for.mul_f64(left.min(1.0)) + early_by).min(open_for);
     comes + (last_call - comes).saturating_sub(ahead)
 }
 
