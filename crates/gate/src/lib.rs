@@ -34,7 +34,7 @@ const STEP: Duration = millis(20);
 /// it has the least time for retries.
 const HEAD_START: Duration = millis(3);
 /// Relayed traffic goes in this first part of a rest, to cross more hops before the rest ends.
-const RELAYED_SPREAD: f64 = 0.3;
+const RELAYED_SPREAD: f64 = 0.2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {

@@ -69,7 +69,7 @@ fn own_traffic_is_spread_over_each_rest_and_relayed_traffic_goes_early() {
     assert!((52_000..58_000).contains(&in_the_first_half), "{in_the_first_half}");
     let relayed = departures(usual(200_000), Lane::Relayed, 100_000);
     let held = || relayed.iter().filter(|(comes, leaves)| leaves > comes).map(|it| ms_into_the_rest(it.1));
-    assert_eq!((held().min(), held().max()), (Some(0), Some(19)));
+    assert_eq!((held().min(), held().max()), (Some(0), Some(12)));
 }
 
 #[test]

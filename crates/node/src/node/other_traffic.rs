@@ -32,7 +32,8 @@ impl Node {
         self.interfaces[place].spells()?;
         let (spells, until) = self.interfaces[place].yielding.gated_spells(now)?;
         let first = self.transfers[place].strategy.spell_ends_at(now, spells)?;
-        Some(Rests { first, length: spells.period - spells.length(), period: spells.period, until })
+        let rests = Rests { first, length: spells.period - spells.length(), period: spells.period, until };
+        Some(self.interfaces[place].yielding.own_part(rests, self.id()))
     }
 
     pub fn yielding(&self, radio: RadioNumber) -> YieldStatus {

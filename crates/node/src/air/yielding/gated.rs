@@ -3,7 +3,9 @@
 //! Gates squeeze a whole period's traffic into its rest, where hosts that cannot hear each other collide. That is how most
 //! messages are lost, so a rest is sized to keep the traffic in it thin.
 
-use driftnet_base::{MAX_DATAGRAM, Radio, Spells};
+use std::time::Duration;
+
+use driftnet_base::{MAX_DATAGRAM, Radio, Rests, Spells, millis};
 
 use super::timers;
 
@@ -17,6 +19,10 @@ const FOR_RETRIES: f64 = 0.02;
 const LEAST_RESTS: f64 = 0.12;
 /// Rests beside relayed messages are at least long enough for these to cross three hops.
 const LEAST_RELAYED_RESTS: f64 = 0.29;
+/// The part of each rest that shore's host has to itself beside relayed messages.
+const FOR_SHORE: f64 = 0.07;
+/// A gate shuts about this long before the end of the rest that it is told of.
+const LAST_CALL: Duration = millis(5);
 
 /// There are none under a cap, or if a symbol is too long for them.
 pub(super) fn spells(radio: &Radio, load: f64, is_relayed: bool) -> Option<Spells> {
@@ -26,11 +32,29 @@ pub(super) fn spells(radio: &Radio, load: f64, is_relayed: bool) -> Option<Spell
     Spells::gated(timers::LONG_PERIOD, share, radio.bare_airtime(MAX_DATAGRAM)).filter(|_| !radio.is_capped())
 }
 
+/// The part of the `rests` in which a host sends, beside relayed messages. Half of those start at shore, whose host is hidden
+/// from the relays two hops out, and would spoil what they send inwards. So it goes first, and all the others wait.
+pub(super) fn part_beside_relays(rests: Rests, is_shore: bool) -> Rests {
+    let for_shore = rests.length.mul_f64(FOR_SHORE);
+    match is_shore {
+        true => Rests { length: for_shore + LAST_CALL, ..rests },
+        false => Rests { first: rests.first + for_shore, length: rests.length - for_shore, ..rests },
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use driftnet_base::{RadioKind, millis};
+    use driftnet_base::{RadioKind, Time};
 
     use super::*;
+
+    #[test]
+    fn shore_sends_at_the_start_of_a_rest_and_the_boats_in_all_that_follows() {
+        let rests = Rests { first: Time(0), length: millis(100), period: millis(250), until: Time::NEVER };
+        let [shore, boat] = [true, false].map(|is_shore| part_beside_relays(rests, is_shore));
+        assert!(shore.first == rests.first && shore.first + (shore.length - LAST_CALL) == boat.first);
+        assert!(boat.first + boat.length == rests.first + rests.length && boat.length > millis(90));
+    }
 
     #[test]
     fn rests_grow_with_the_load_and_no_spell_outlasts_what_a_gate_may_hold() {

@@ -19,7 +19,7 @@ mod timers;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, RadioKind, Spells, Time, crowd};
+use driftnet_base::{BoatId, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd};
 use serde::{Deserialize, Serialize};
 
 pub use self::sensor::InterfaceCounters;
@@ -183,6 +183,11 @@ impl Yielding {
     /// The spells whose rests this station's gate should wait for, and until when that holds.
     pub fn gated_spells(&self, now: Time) -> Option<(Spells, Time)> {
         self.gated_spells.zip(Some(now + timers::RESTS_FORETOLD))
+    }
+
+    /// The part of those spells' `rests` in which this station's host may send.
+    pub fn own_part(&self, rests: Rests, id: BoatId) -> Rests {
+        if self.status.is_relayed { gated::part_beside_relays(rests, id.is_shore()) } else { rests }
     }
 
     /// Call when some neighbours may have been forgotten.
