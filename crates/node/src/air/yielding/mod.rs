@@ -37,6 +37,8 @@ use crate::{
 /// News is told this many times, each time by about so many stations of a crowd. Hellos and beacons repeat it.
 const TELLINGS: u8 = 3;
 const TELLERS: f64 = 3.0;
+/// For short spells a load is rounded up to a multiple of this, since their period changes with it. That of long ones does not.
+const PERCENT_STEP: u8 = 2;
 
 /// What the config says of other traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -261,7 +263,10 @@ impl Yielding {
         let is_crowded = own_load > f64::from(MOST_PERCENT) / 100.0;
         let (load, witness) = match is_crowded {
             true => (own_load, Some(self.witness_of(id, own_load))),
-            false => (told, relayed.map(|it| it.witness)),
+            false => (
+                f64::from(heaviest.percent.next_multiple_of(PERCENT_STEP)) / 100.0,
+                relayed.map(|it| it.witness),
+            ),
         };
         let is_near_long_spells = self.gates == Gates::AllInRange || self.hosts.any_is_among_gates();
         self.gated_spells =

@@ -13,8 +13,6 @@ use crate::wire::Sighting;
 
 /// The most load that a sighting can tell of. Heavier traffic slows only the stations that are in range of it.
 pub(super) const MOST_PERCENT: u8 = 20;
-/// Loads are rounded up to a multiple of this, so that a sighting is renewed and not displaced.
-const PERCENT_STEP: u8 = 2;
 /// Lengths are rounded to a multiple of this many bytes, so that neighbours agree on the period.
 const LENGTH_STEP: usize = 200;
 /// [`Sightings::keep_the_best`] leaves this many at most.
@@ -55,7 +53,7 @@ impl Sightings {
 
     /// This station sees traffic.
     pub fn witness(&mut self, now: Time, witness: BoatId, Seen { load, is_relayed, length, is_early }: Seen) {
-        let percent = ((load * 100.0).ceil() as u8).min(MOST_PERCENT).next_multiple_of(PERCENT_STEP);
+        let percent = ((load * 100.0).ceil() as u8).min(MOST_PERCENT);
         let length = ((length + LENGTH_STEP / 2) / LENGTH_STEP).max(1) as u8;
         let until = if is_early { self.early_until } else { now + timers::SIGHTING_LIFETIME };
         self.held.push(Held { witness, percent, is_relayed, length, is_early, until });
@@ -182,7 +180,7 @@ mod tests {
             (held.heaviest().map(|it| (it.witness.0, it.percent)), held.relayed().is_some())
         };
         let expected =
-            [(Some((1, MOST_PERCENT)), true), (Some((2, 4)), true), (Some((3, 2)), false), (None, false)];
+            [(Some((1, MOST_PERCENT)), true), (Some((2, 3)), true), (Some((3, 1)), false), (None, false)];
         assert_eq!([100, 260, 300, 400].map(&mut known), expected);
     }
 }
