@@ -646,13 +646,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A config release that breaks radio 1 passes its trial on radio 2, and cuts off a boat behind that has only radio 1 | fixed | [319](../319-a-trial-needs-a-control.md#several-radios) |
 | 26. Found since 0.3.0 | A config release changes a further radio's kind. Left: a radio that only an earlier release added | partly fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |
-| 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | open | [591](../591-the-kernel-keeps-the-deadline.md) |
+| 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md) |
 | 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With 10,000 boats and 300 rollbacks, a rollback by the API fails beside 50 polling clients | fixed | [621](../621-a-shore-with-a-long-past.md) |
 | 26. Found since 0.3.0 | A good release is recalled on a track of one boat, against a baseline of 1.00 that the boat has carried over from a version which it ran for seconds (swarm seed 1000710048; the baseline's samples were not traced) | open |  |
 | 26. Found since 0.3.0 | While every other staged boat is on hold, one captured boat recalls a good release (swarm seed 3956000425) | fixed | [620](../620-one-boat-among-held-ones.md) |
 | 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
-| 26. Found since 0.3.0 | Gates go on holding other traffic for 80 s after a delivery has ended | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
+| 26. Found since 0.3.0 | Gates go on holding other traffic for 80 s after a delivery has ended | fixed | [640](../640-a-period-played-back-in-the-rest.md#when-a-gate-holds) |
 | 26. Found since 0.3.0 | A short queue on links stalls a delivery whose round trip takes minutes | fixed | [561](../561-a-short-queue-on-links.md#a-very-distant-link) |
 | 26. Found since 0.3.0 | With gates, half of the drawn fleets lose more of their other traffic, or hold it longer, than the targets allow | open | [570](../570-room-for-other-traffic.md#ten-fresh-fleets) |
 | 26. Found since 0.3.0 | On links, a boat whose download had stalled kept its reports back for a minute, so `publish` at a restored shore gave up | fixed | `on_links_a_download_holds_routine_reports_only_until_its_symbols_stop` |
@@ -666,6 +666,6 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | fixed | [650](../650-an-order-about-the-air.md#the-forecast) |
 | 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | fixed | [630](../630-what-yielding-got-wrong.md) |
-| 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | open | [570](../570-room-for-other-traffic.md#what-a-check-found) |
-| 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
-| 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | open | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
+| 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md#fragments) |
+| 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | fixed | [642](../642-frames-and-bytes-together.md) |
+| 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | fixed | [642](../642-frames-and-bytes-together.md) |

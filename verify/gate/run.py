@@ -191,7 +191,9 @@ class Trial:
         self.auk.start("gate")
         self.await_holding()
         for device in self.auk.lanes():
-            self.auk.shell(f"tc class change dev {device} classid 1:1 htb rate 8mbit burst 4000 quantum 65000")
+            self.auk.shell(
+                f"tc class change dev {device} classid 1:1 htb rate 8mbit burst 4000 quantum 65000"
+            )
         wait_until("a heartbeat is in the gate", self.streams[0].has_one_in_the_gate, every_s=0.001)
         self.auk.processes["gate"].kill()
         struck = time.time()
