@@ -18,6 +18,8 @@ PERIOD_S = 0.25
 # A station takes half a minute to call traffic steady.
 QUIET_S = 45
 NTP_BURST = 8
+# For this long after its start, a station yields to any three seconds of traffic, such as NTP and IPv6's first words together.
+YOUNG_S = 60
 
 
 class Trial:
@@ -51,6 +53,8 @@ class Trial:
             check(done.returncode == 0, f"publishing: {done.stderr}")
 
     def arp_and_ntp_are_no_reason_to_yield(self) -> None:
+        time.sleep(YOUNG_S)
+        wait_until("nobody yields", lambda: all(it.yielding()["share"] == 1 for it in self.stations))
         self.keep_delivering()
         client, server = self.auk.udp_socket(), self.shore.udp_socket()
         server.bind((self.shore.address, 123))
