@@ -19,9 +19,9 @@ We noted when each try was made, and what spoiled it. These are the seven tries 
 
 | | A symbol | Driftnet's talk | Another host's frame | The link |
 |---|--:|--:|--:|--:|
-| Survey, `even` 5% | 1.4 | 0.4 | 4.4 | 0.8 |
-| Survey, `relayed` 10% | 0.9 | 0.6 | 4.7 | 0.8 |
-| Marina, `even` 10% | 3.3 | 0.1 | 3.1 | 0.5 |
+| Survey, `even` 5% | 2.0 | 0.4 | 3.9 | 0.7 |
+| Survey, `relayed` 10% | 0.9 | 0.7 | 4.6 | 0.9 |
+| Marina, `even` 10% | 3.3 | 0.1 | 3.0 | 0.5 |
 
 There are three causes.
 
@@ -49,7 +49,7 @@ leaves first, so the longest wait is a spell and not a period, and that allows t
 20 ms. Each packet's departure is still fixed as it enters.
 
 Loads were told in steps of 2%, so 6.1% got the rests of 8%. They are now told in whole percents, and a rest is sized so that
-the traffic fills 31% of it, or 23% if it is relayed.
+the traffic fills 31% of it, or 20% if it is relayed.
 
 ## Relayed messages
 

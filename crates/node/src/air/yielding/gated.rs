@@ -12,7 +12,7 @@ use super::timers;
 /// The most of a rest that messages may fill, if they go one hop.
 const DENSITY: f64 = 0.31;
 /// The same if they are relayed, and can be lost at each of many hops.
-const RELAYED_DENSITY: f64 = 0.23;
+const RELAYED_DENSITY: f64 = 0.2;
 /// The further share of the time in which the last retries end.
 const FOR_RETRIES: f64 = 0.02;
 /// With shorter rests than this, a gate would hold a message for too long.
