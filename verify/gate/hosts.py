@@ -121,6 +121,10 @@ class Station(Host):
     def lanes(self) -> list[str]:
         return [link["ifname"] for link in json.loads(self.shell("ip -json link show type ifb")) if link]
 
+    def lanes_are_empty(self) -> bool:
+        queues = (self.shell(f"tc -json -statistics qdisc show dev {lane}") for lane in self.lanes())
+        return not any(queue["backlog"] for text in queues for queue in json.loads(text))
+
     def packets_by_lane(self) -> dict[str, int]:
         """How many packets each of the gate's lanes has handed back to the radio."""
         links = json.loads(self.shell("ip -json -statistics link show type ifb"))

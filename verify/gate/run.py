@@ -202,7 +202,7 @@ class Trial:
         self.auk.processes["gate"].kill()
         struck = time.time()
         wait_until("heartbeats flow freely", lambda: all(it.flows_freely(struck) for it in self.streams))
-        wait_until("all have come", lambda: not any(it.has_one_in_the_gate() for it in self.streams))
+        wait_until("the lanes are empty", self.auk.lanes_are_empty)
         self.heartbeats_came_in_order()
 
     def heartbeats_came_in_order(self) -> None:
