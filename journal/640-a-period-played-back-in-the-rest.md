@@ -40,7 +40,7 @@ There are three causes.
 | **A period of 250 ms,** for 200 | The same, share 0.8 | 1.9; 8.9; 257 | 1.7; 9.2; 266 |
 | **It is thinned at the rest's end** | The same | 1.7; 9.2; 266 | 1.6; 8.8; 252 |
 | The first two, with the lanes shut 10 ms early | Small marina, 10%, share 0.63 | 1.6; 8.9; 189 | 1.0; 5.7; 174 |
-| **A gate that begins to work says so,** and the share follows the load | Short marina, 10% | 455 s; 2.0; 13.8; 176 | 423 s; 1.3; 7.6; 165 |
+| **A gate that begins to work says so.** The share was also 0.6 by hand before, and followed the load after | Short marina, 10% | 455 s; 2.0; 13.8; 176 | 423 s; 1.3; 7.6; 165 |
 | Steps of 10 ms, for 20 | Small island, shut 10 ms early | 1.6; 11.2; 256 | 1.6; 9.2; 265 |
 | The lanes shut 15 ms early, for 5 | Small island | 1.7; 9.2; 266 | 1.8; 8.6; 268 |
 
@@ -86,6 +86,16 @@ the traffic at the busiest place. That puts the bound for any gate that leaves t
 |---|---|
 | Rests only where there is traffic | `even` traffic is everywhere. Relayed traffic is heaviest at shore, which every chunk must leave. |
 | Shorter rests where few hosts are hidden | Chains and crowds lose under half as much as open water, and could go perhaps a tenth faster. But a station does not know which of its neighbours hear each other. |
+
+## On real daemons
+
+These are the 100 boats of `bay` beside `even` 5%, with seed 64001, one run each. The machine was overloaded, and the rig failed both runs for late
+frames: one in a hundred by 51 and 15 ms, where it allows 10.
+
+| | `sim` | `rig` |
+|---|---|---|
+| With gates, 5 MB | 154 s; 1.3; 6.1; 203 | 154 s; 1.1; 4.4; 202 |
+| With none, 3 MB | 151 s; 2.6; 7.4; 40 | 162 s; 2.4; 6.8; 40 |
 
 ## When a gate holds
 

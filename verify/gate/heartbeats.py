@@ -1,11 +1,12 @@
 """A stream of MAVLink heartbeats, and how long each took to arrive by the kernel's stamp."""
 
+import collections
 import socket
 import struct
 import threading
 import time
 
-from hosts import Host
+from hosts import ETH_P_IP, Host, Station
 from pymavlink.dialects.v20 import minimal as mavlink  # type: ignore
 
 SO_TIMESTAMPNS = 35
@@ -22,6 +23,7 @@ class Heartbeats:
         self.sent: list[float] = []
         self.arrivals: list[tuple[int, float]] = []
         self.goes_on = True
+        self.port = to[1]
         out, into = sender.udp_socket(), receiver.udp_socket()
         out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, EXPEDITED_FORWARDING if is_urgent else 0)
         into.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -68,3 +70,28 @@ class Heartbeats:
 
     def has_one_in_the_gate(self) -> bool:
         return len(self.arrivals) < len(self.sent) and time.time() - self.sent[len(self.arrivals)] > 0.005
+
+
+class Departures:
+    """The order in which a station's radio sends heartbeats.
+
+    Their arrivals cannot tell it. A veth queues each frame on the processor that sent it, and so reorders them when one
+    processor is busy, which no radio does.
+    """
+
+    def __init__(self, station: Station) -> None:
+        self.by_port: dict[int, list[bytes]] = collections.defaultdict(list)
+        threading.Thread(target=self._watch, args=[station.tap_on_the_radio()], daemon=True).start()
+
+    def _watch(self, tap: socket.socket) -> None:
+        while True:
+            packet, (_, protocol, kind, *_) = tap.recvfrom(100)
+            is_first_of_udp = (
+                packet[9] == socket.IPPROTO_UDP and not int.from_bytes(packet[6:8], "big") & 0x1FFF
+            )
+            if kind == socket.PACKET_OUTGOING and protocol == ETH_P_IP and is_first_of_udp:
+                self.by_port[int.from_bytes(packet[22:24], "big")].append(packet[28:])
+
+    def numbers(self, stream: Heartbeats) -> list[int]:
+        link = mavlink.MAVLink(None)
+        return [link.decode(bytearray(data)).custom_mode for data in list(self.by_port[stream.port])]

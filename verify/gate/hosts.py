@@ -14,7 +14,9 @@ from typing import Any
 
 # The limit only ends a run that hangs.
 GIVE_UP_S = 180
+ETH_P_ALL = 0x0003
 ETH_P_IP = 0x0800
+SO_RCVBUFFORCE = 33
 CLONE_NEWNET = 0x40000000
 CONFIG = """notify.required = false
 [radio]
@@ -117,6 +119,14 @@ class Station(Host):
 
     def gate(self) -> str:
         return str(self.status()["sharing"][0]["gate"])
+
+    def tap_on_the_radio(self) -> socket.socket:
+        """It gets every frame, and those that the host sends as they leave the radio's queue."""
+        with self._entered():
+            tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+            tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 50_000_000)
+            tap.bind((self.name, ETH_P_ALL))
+        return tap
 
     def lanes(self) -> list[str]:
         return [link["ifname"] for link in json.loads(self.shell("ip -json link show type ifb")) if link]

@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from heartbeats import HELD_S, Heartbeats
+from heartbeats import HELD_S, Departures, Heartbeats
 from hosts import Host, Station, check, isolate, shell, wait_until
 
 PERIOD_S = 0.25
@@ -38,6 +38,7 @@ class Trial:
         self.shore.shell(f"ip route add 198.51.100.0/24 via {self.auk.address}")
         self.stations = [self.shore, self.auk]
         self.streams: list[Heartbeats] = []
+        self.departures = Departures(self.auk)
         self.version = 1
         for station in self.stations:
             station.start("daemon")
@@ -203,16 +204,18 @@ class Trial:
         struck = time.time()
         wait_until("heartbeats flow freely", lambda: all(it.flows_freely(struck) for it in self.streams))
         wait_until("the lanes are empty", self.auk.lanes_are_empty)
-        self.heartbeats_came_in_order()
+        self.heartbeats_left_in_order()
 
-    def heartbeats_came_in_order(self) -> None:
-        overtaken = [
-            f"{late} took {at - it.sent[late]:.3f} s"
-            for it in self.streams
-            for (early, _), (late, at) in itertools.pairwise(list(it.arrivals))
-            if late < early
-        ]
-        check(not overtaken, f"no heartbeat is overtaken, but {overtaken}")
+    def heartbeats_left_in_order(self) -> None:
+        arrived = {stream: len(stream.arrivals) for stream in self.streams}
+        wait_until(
+            "the tap has them all",
+            lambda: all(len(self.departures.numbers(it)) >= arrived[it] for it in arrived),
+        )
+        for stream in self.streams:
+            pairs = itertools.pairwise(self.departures.numbers(stream))
+            overtaken = [late for early, late in pairs if late < early]
+            check(not overtaken, f"no heartbeat is overtaken, but {overtaken} were")
         print("ok: no heartbeat has overtaken another")
 
     def every_heartbeat_came(self, limit_s: float) -> None:
@@ -237,7 +240,7 @@ def play(program: Path, slack_s: float) -> None:
         for fault in [signal.SIGSTOP, signal.SIGKILL]:
             check(any(trial.fails_open(part, fault) for _ in range(5)), "a fault meets a held heartbeat")
     trial.a_stopped_gate_leaves_nothing()
-    trial.heartbeats_came_in_order()
+    trial.heartbeats_left_in_order()
     # With the rules gone, a new heartbeat can overtake those that are still held.
     trial.a_gate_without_its_rules_says_so()
     trial.every_heartbeat_came(PERIOD_S + slack_s)
