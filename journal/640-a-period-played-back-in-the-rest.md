@@ -11,7 +11,19 @@ milliseconds. Each is one simulated run. *Small* runs bring 10 MB to 200 boats w
 
 ## The result
 
-@@RESULT@@
+Each row is 45 MB to 1,000 boats. Seeds from 78101 are fleets that broke a limit before, and the survey of those was also tuned on. The others are fresh.
+**Only these were run,** on builds from before the last merges, so there is no new mean of ten.
+
+| Traffic | Fleet | Seed | Before: seconds; figures | Now | Limits |
+|---|---|--:|---|---|---|
+| `even`, 5% | survey | 78101 | 975; **3.5; 14.8; 320** | 1,027; 1.8; 9.1; 226 | 2; 10; 250 |
+| | island | 78102 | 922; **2.5; 14.9; 269** | 930; 0.9; 6.5; 206 | |
+| | harbours | 78103 | 1,186; **2.3**; 8.2; 186 | 1,123; 0.8; 4.7; 195 | |
+| | marina | 64101 | | 1,015; 1.2; 5.4; 205 | |
+| `even`, 10% | survey | 64102 | | 1,513; 1.6; 8.8; 165 | 2; 10; 250 |
+| `relayed`, 10%, with rests 23% full | survey | 64101 | | 1,576; **3.3**; none has enough messages; 213 | 3; 10; 250 |
+
+The targets for the seconds are 1,100, 1,400 and 1,200. The last two are missed.
 
 ## Where the messages are lost
 

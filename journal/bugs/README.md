@@ -654,7 +654,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | Gates go on holding other traffic for 80 s after a delivery has ended | fixed | [640](../640-a-period-played-back-in-the-rest.md#when-a-gate-holds) |
 | 26. Found since 0.3.0 | A short queue on links stalls a delivery whose round trip takes minutes | fixed | [561](../561-a-short-queue-on-links.md#a-very-distant-link) |
-| 26. Found since 0.3.0 | With gates, half of the drawn fleets lose more of their other traffic, or hold it longer, than the targets allow | open | [570](../570-room-for-other-traffic.md#ten-fresh-fleets) |
+| 26. Found since 0.3.0 | With gates, half of the drawn fleets lose more of their other traffic, or hold it longer, than the targets allow | partly fixed | [640](../640-a-period-played-back-in-the-rest.md#the-result) |
 | 26. Found since 0.3.0 | On links, a boat whose download had stalled kept its reports back for a minute, so `publish` at a restored shore gave up | fixed | `on_links_a_download_holds_routine_reports_only_until_its_symbols_stop` |
 | 26. Found since 0.3.0 | On two radios, 977 real daemons took 644 s where the simulator takes 418, and 23 more could not start (one run) | open | [601](../601-stripes.md#on-real-daemons) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |
