@@ -11,6 +11,9 @@ use driftnet_release::{
 
 use crate::{Run, When};
 
+/// So many more runs are read on either side, since they may narrow the times of those within.
+const MARGIN: usize = 1;
+
 #[derive(Clone, Debug)]
 pub struct Outline {
     pub run: RunId,
@@ -53,9 +56,9 @@ impl Outline {
             (from, to) =
                 wanted.next().map_or((from, from), |first| (first, wanted.next_back().unwrap_or(first) + 1));
         }
-        let is_dated = |it: &Self| it.began_ms > 0;
-        let first = all[..from].iter().rposition(is_dated).unwrap_or(0);
-        let end = all[to..].iter().position(is_dated).map_or(all.len(), |at| to + at + 1);
+        let is_dated = |&at: &usize| all[at].began_ms > 0;
+        let first = (0..from).rev().filter(is_dated).nth(MARGIN).unwrap_or(0);
+        let end = (to..all.len()).filter(is_dated).nth(MARGIN).map_or(all.len(), |at| at + 1);
         &all[first..end]
     }
 }

@@ -59,7 +59,12 @@ impl Display for History {
 
 impl BoatHistory {
     fn write_one_time(&self, f: &mut Formatter) -> fmt::Result {
-        let line = |span: &Span| format!("{span} (began {}; ended {})", span.beginning(), span.ended);
+        let line = |span: &Span| match (&span.began.latest, &span.ended.latest) {
+            (Some(_), Some(_)) => format!("{span} (began {}; ended {})", span.beginning(), span.ended),
+            (Some(_), None) => format!("{span} (began {})", span.beginning()),
+            (None, Some(_)) => format!("{span} (ended {})", span.ended),
+            (None, None) => span.to_string(),
+        };
         write!(f, "\n{}: ", words::shown(&self.boat))?;
         match &self.spans[..] {
             [span] if self.is_certain.is_some_and(|it| it) || span.state != State::Running => {
@@ -113,8 +118,8 @@ impl Display for Span {
                 f.write_str("unsure: the detector had confirmed nothing")?
             }
             State::Unsure => {
-                let versions = Vec::from_iter(self.may_have.iter().map(u32::to_string)).join(" or ");
-                write!(f, "unsure: the detector had been given version {versions}, and confirmed nothing")?
+                let versions = Vec::from_iter(self.may_have.iter().map(u32::to_string)).join(", then ");
+                write!(f, "unsure: the detector had been given version {versions}")?
             }
             State::Unknown => f.write_str("unknown")?,
         }
@@ -128,6 +133,7 @@ impl Display for Span {
             Some(Why::BeforeJournal) => ": shore has no entry this early",
             Some(Why::Restart) => ": the daemon was down or starting",
             Some(Why::Lost) => ": entries are missing",
+            Some(Why::Unheard) if self.began.latest.is_none() => ": shore has no journal from the boat",
             Some(Why::Unheard) => ": nothing later has come from the boat",
         })
     }

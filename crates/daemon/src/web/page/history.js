@@ -29,7 +29,7 @@ function words({ state, version, digest, may_have, why }) {
   const what = {
     running: `version ${version}, digest ${digest?.slice(0, 12)}`,
     unconfirmed: `version ${version}, unconfirmed since the boat has no \`activate\``,
-    unsure: may_have.length ? `unsure, given version ${may_have.join(" or ")}` : "unsure",
+    unsure: may_have.length ? `unsure, given version ${may_have.join(", then ")}` : "unsure",
   };
   return sentence([what[state] ?? state, WHY[why]].filter(Boolean).join(": "));
 }
