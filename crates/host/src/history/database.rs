@@ -39,13 +39,12 @@ const SCHEMA: &str = "
 pub struct Database(Connection);
 
 impl Database {
-    /// The database stays as it is now, and so a writer waits, until it is dropped. `None` if the place has no history yet.
+    /// `None` if the place has no history yet.
     pub fn open_to_read(place: &Path) -> Result<Option<Self>> {
         if !place.join(FILE).try_exists()? {
             return Ok(None);
         }
         let database = Self::connect(place, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        database.0.execute_batch("BEGIN")?;
         Ok((database.format()? == FORMAT).then_some(database))
     }
 
@@ -185,9 +184,8 @@ impl Database {
         Ok(filings)
     }
 
-    /// Writes a synced copy of a file that was opened to read into a folder that has none, even while shore writes to this file.
-    pub fn copy_to(self, place: &Path) -> Result<()> {
-        self.0.execute_batch("COMMIT")?;
+    /// Writes a synced copy into a folder that has none, even while shore writes to this file.
+    pub fn copy_to(&self, place: &Path) -> Result<()> {
         let copy = std::path::absolute(place.join(FILE))?;
         let written =
             self.0.execute("VACUUM INTO ?", [copy.to_str().context("the folder's name is not text")?]);

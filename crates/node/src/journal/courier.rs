@@ -14,7 +14,7 @@ use driftnet_release::{
 
 use super::{
     book::{Book, Position},
-    timers::{FIRST_BEAT, FIRST_LIST_TIMEOUT, LONGEST_BEAT, MIN_DELAY, MIN_SPREAD, SPREAD_PER_BOAT},
+    timers::{FIRST_BEAT, FIRST_LIST_TIMEOUT, LONGEST_BEAT, MIN_SPREAD, SPREAD_PER_BOAT},
 };
 
 /// A boat that has heard no list paces itself as one of so many.
@@ -31,6 +31,8 @@ pub(super) struct Courier {
     /// The latest pieces, each with the positions at which it began and ended.
     unanswered: Recent<(Tag, Position, Position), 16>,
     step_back: Position,
+    /// The last piece had no room for some entries, or shore has asked for some again.
+    is_behind: bool,
     /// When the next piece is to leave, once that has been drawn.
     turn: Option<Time>,
     /// How many empty pieces have followed the last entry, and when the next is due.
@@ -53,6 +55,7 @@ impl Courier {
             sent: book.kept,
             unanswered: Recent::default(),
             step_back: FIRST_STEP_BACK,
+            is_behind: false,
             turn: None,
             beats: (0, now + FIRST_BEAT),
             list: None,
@@ -81,7 +84,7 @@ impl Courier {
                 book.kept = from.saturating_sub(self.step_back).max(book.oldest());
                 self.step_back = self.step_back.saturating_mul(2);
             }
-            (self.sent, self.unanswered) = (book.kept, Recent::default());
+            (self.sent, self.unanswered, self.is_behind) = (book.kept, Recent::default(), true);
         }
     }
 
@@ -106,15 +109,18 @@ impl Courier {
             return None;
         }
         let spread = self.spread(slower);
-        self.turn.get_or_insert_with(|| now.between(&mut self.rng, MIN_DELAY, spread));
+        // A start or a switch has the whole fleet reporting, and perhaps raising alarms. Its entries let that pass.
+        let is_fresh = self.sent < book.end() && !self.is_behind;
+        let least = if is_fresh { spread / 2 } else { Duration::ZERO };
+        self.turn.get_or_insert_with(|| now.between(&mut self.rng, least, least + spread));
         self.turn.take_if(|turn| now >= *turn).filter(|_| is_air_free).map(|_| self.sent)
     }
 
-    pub fn note_sent(&mut self, now: Time, slower: f64, tag: Tag, end: Position) {
+    pub fn note_sent(&mut self, now: Time, slower: f64, tag: Tag, end: Position, book: &Book) {
         let beats = if end > self.sent { 0 } else { self.beats.0.saturating_add(1) };
         let first = FIRST_BEAT.max(self.spread(slower));
         self.beats = (beats, now + backoff(first, beats, LONGEST_BEAT.max(first)));
         self.unanswered.push((tag, self.sent, end));
-        self.sent = end;
+        (self.sent, self.is_behind) = (end, end < book.end());
     }
 }

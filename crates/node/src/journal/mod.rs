@@ -137,7 +137,7 @@ impl Journal {
         let Some(from) = self.courier.take_turn(cx.now, &self.book, slower, is_air_free) else { return };
         let (piece, end) = self.write(cx.now, cx.id, from);
         let report = piece.sign(key, trust);
-        self.courier.note_sent(cx.now, slower, Tag::of(&report), end);
+        self.courier.note_sent(cx.now, slower, Tag::of(&report), end, &self.book);
         // Shore dates an entry by when its piece arrives, so that must not linger at each hop.
         let priority = if end > from { Priority::Soon } else { Priority::Whenever };
         router.relay.post(cx, interface, Envelope { priority, report });

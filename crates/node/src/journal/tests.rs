@@ -92,7 +92,7 @@ fn entries_go_again_only_if_shore_lacks_them_and_from_further_back_each_time() {
         now += seconds(1);
         let Some(from) = courier.take_turn(now, &book, 1.0, true) else { continue };
         let tag = Tag::of(&now.0.to_le_bytes());
-        courier.note_sent(now, 1.0, tag, book.end());
+        courier.note_sent(now, 1.0, tag, book.end(), &book);
         let answered = Vec::from_iter(receipt.map(|it| (BOAT, tag.answer(it))));
         let stamp = Stamp { number: (now.0 / 1_000_000) as u32, shore_boot: 1 };
         courier.follow(now, BOAT, &MissingList { stamp, answered, ..MissingList::default() }, &mut book);

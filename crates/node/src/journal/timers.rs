@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use driftnet_base::seconds;
 
-/// A piece waits at least this long, so that a load and its confirmation usually travel together.
-pub(super) const MIN_DELAY: Duration = seconds(2);
 /// A fleet that has switched all at once then sends one piece a second, and a shore takes in about 26 reports. Three a second
 /// took too much of the air from a crowd's alarms.
 pub(super) const SPREAD_PER_BOAT: Duration = seconds(1);
