@@ -10,6 +10,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | Subject | Entries |
 |---|---|
 | **The program's shape** | [four layers](540-four-layers-for-the-program.md) · [a socket for each radio](541-a-socket-for-each-radio.md) · [what shore knows of radios](542-what-shore-knows-of-radios.md) · [radios that drown each other](543-radios-that-drown-each-other.md) |
+| **The history** | [what each boat ran when](680-the-history.md) |
 | **The gate** | [when it opens](590-when-the-gate-opens.md) · [the kernel keeps the deadline](591-the-kernel-keeps-the-deadline.md) · [what a host can count](592-what-a-host-can-count.md) · [a period played back in the rest](640-a-period-played-back-in-the-rest.md) · [a lease that ends when the lanes are empty](641-a-lease-that-ends-when-the-lanes-are-empty.md) · [frames and bytes together](642-frames-and-bytes-together.md) |
 | **What a boat runs** | [the record of the detectors](260-the-record-of-the-detectors.md) · [a deputy keeps the deadline](261-a-deputy-keeps-the-deadline.md) · [absent is not unknown](265-absent-is-not-unknown.md) · [summaries of rollbacks](266-summaries-of-rollbacks-return.md) · [counts that rescue a boat](267-counts-that-rescue-a-boat.md) · [what an older program leaves, and what it must be left](318-what-an-older-program-leaves.md) · [a trial needs a control](319-a-trial-needs-a-control.md) · [fixes that cost more than their bugs](320-fixes-that-cost-more-than-their-bugs.md) · [a hold names a version](326-a-hold-names-a-version.md) · [`health` beside a `check`](327-health-beside-a-check.md) · [a summary spreads as a rollback does](358-a-summary-spreads-as-a-rollback-does.md) · [a hold belongs to the boat](420-a-hold-belongs-to-the-boat.md) · [a clone stays](421-a-clone-stays-until-the-operator-ends-it.md) · [the service record](422-the-service-record.md) · [heirs, holds and spreading doubts](520-heirs-holds-and-spreading-doubts.md) · [copies in the swarm](423-copies-in-the-swarm.md) · [a load waited for a zombie](550-a-load-waited-for-a-zombie.md) |
 | **The verdict** | [healthy must be shown](270-healthy-is-shown.md) · [evidence names its release](271-evidence-names-its-release.md) · [a second opinion](272-a-held-stage-gets-a-second-opinion.md) · [falls beside steady neighbours](306-falls-beside-steady-neighbours.md) · [a fresh lot confirms a fault](307-a-fresh-lot-confirms-a-fault.md) · [small fleets, and what stays open](308-small-fleets-and-what-stays-open.md) · [a pause belongs to a version](310-a-pause-belongs-to-a-version.md) · [a stage is a set of boats](311-a-stage-is-a-set-of-boats.md) · [a boat remembers each version](312-a-boat-remembers-each-version.md) · [mates are measured from one baseline](332-mates-are-measured-from-one-baseline.md) · [stories with a past](333-stories-with-a-past.md) · [what the stories with a past find](334-what-the-stories-with-a-past-find.md) · [a fleet with a past](348-a-fleet-with-a-past.md) · [stories that draw more](440-stories-that-draw-more.md) · [no sample is chosen by its value](441-no-sample-is-chosen-by-its-value.md) · [a late sickness of some boats](442-a-late-sickness-of-some-boats.md) · [five smaller faults](443-five-smaller-faults-of-the-verdict.md) · [which number is the score](460-which-number-is-the-score.md) · [the ages of crashes](444-the-ages-of-crashes.md) · [the boats around a fall](521-the-boats-around-a-fall.md) · [a safe moment](690-a-safe-moment.md) · [one boat among held ones](620-one-boat-among-held-ones.md) |

@@ -650,6 +650,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With 10,000 boats and 300 rollbacks, a rollback by the API fails beside 50 polling clients | fixed | [621](../621-a-shore-with-a-long-past.md) |
 | 26. Found since 0.3.0 | A good release is recalled on a track of one boat, against a baseline of 1.00 that the boat has carried over from a version which it ran for seconds (swarm seed 1000710048; the baseline's samples were not traced) | open |  |
+| 26. Found since 0.3.0 | A good release is recalled on a track of one boat, whose score went from 0.967 to 0.930 by noise, 100 s after the release before (swarm seed 3000000034) | open |  |
+| 26. Found since 0.3.0 | `history --version` leaves out a boat that ran the version while it had fallen back to 0.3.0 | fixed | `a_version_that_a_boat_only_reported_lists_the_gap_in_which_it_did` |
 | 26. Found since 0.3.0 | While every other staged boat is on hold, one captured boat recalls a good release (swarm seed 3956000425) | fixed | [620](../620-one-boat-among-held-ones.md) |
 | 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | Gates go on holding other traffic for 80 s after a delivery has ended | fixed | [640](../640-a-period-played-back-in-the-rest.md#when-a-gate-holds) |

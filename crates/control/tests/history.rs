@@ -109,6 +109,21 @@ fn a_version_is_listed_with_the_gaps_beside_it_and_with_the_boats_that_have_no_j
 }
 
 #[test]
+fn a_version_that_a_boat_only_reported_lists_the_gap_in_which_it_did() {
+    let place = fleet_of(&["auk"], 21);
+    let unix_s = NEW_YEAR_S + 10 * DAY_S - 1800;
+    let reading = Reading { unix_s, running: Some(Version(9)), score: None, is_unhealthy: false };
+    Database::open(place.path())
+        .unwrap()
+        .0
+        .file(&[Filing::Reading(BoatId(1), TrackName::DEFAULT, reading)])
+        .unwrap();
+    let history = ask(place.path(), HistoryArgs { version: Some(9), ..HistoryArgs::default() });
+    let [gap] = &history.boats[0].spans[..] else { panic!("{history}") };
+    assert_eq!((gap.state, gap.began.latest.as_deref()), (State::Unknown, Some("2026-01-10T23:00:00Z")));
+}
+
+#[test]
 fn a_question_about_the_fleet_reads_fewer_runs_and_gives_the_same_answer() {
     let place = fleet_of(&["auk"], 40);
     let days = ["2025-12-31", "2026-01-01", "2026-01-14", "2026-02-09", "2026-02-11"];

@@ -13,8 +13,11 @@ use rayon::prelude::*;
 ///
 /// A few stories in a thousand show one on any dice, and which they are changes with the protocol. So one of these that
 /// passes is only pointed out.
-const EXPECTED_TO_FAIL: &[(&str, OpenBug)] =
-    &[("3000000039", OpenBug::SettlesLate), ("700000101", OpenBug::BreaksTheCap)];
+const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[
+    ("3000000034", OpenBug::RecallsForOneBoatsNoise),
+    ("3000000039", OpenBug::SettlesLate),
+    ("700000101", OpenBug::BreaksTheCap),
+];
 
 /// Only these can be expected. A broken promise about what a boat runs never is.
 #[derive(Clone, Copy, Debug)]
@@ -23,14 +26,17 @@ enum OpenBug {
     SettlesLate,
     /// Some station's air is busier than the cap allows.
     BreaksTheCap,
+    /// Shore recalls a good release on a track that only one boat runs, and that boat rightly reverts.
+    RecallsForOneBoatsNoise,
 }
 
 impl OpenBug {
-    /// Neither bug may grow: the fleet must settle before its story ends, and stay within a quarter over its cap.
+    /// No bug may grow: the fleet must settle before its story ends, and stay within a quarter over its cap.
     fn explains(self, complaint: &str) -> bool {
         let figures = Vec::from_iter(complaint.split(' ').filter_map(|word| word.parse::<f64>().ok()));
         match self {
             Self::SettlesLate => complaint.starts_with("settled_within: ") && !figures.is_empty(),
+            Self::RecallsForOneBoatsNoise => complaint.starts_with("running: 0 of 1 boats end on version "),
             Self::BreaksTheCap => complaint.starts_with("radio.share: ") && figures[0] < figures[1] * 1.25,
         }
     }

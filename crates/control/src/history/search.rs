@@ -121,12 +121,19 @@ impl Search<'_> {
 
     fn of(&self, id: BoatId, boat: String, outlines: &[Outline]) -> Result<BoatHistory> {
         let Self { question, period, .. } = *self;
-        let chronicle = match question.boats.is_empty() {
-            true => {
-                let version = question.version.filter(|_| question.at.is_none());
-                self.database
-                    .runs(id, Outline::bearing_on(outlines, period, version).iter().map(|it| it.run))?
-            }
+        let over_time = question.version.filter(|_| question.at.is_none());
+        let reported = over_time.map(|it| self.database.reported(id, self.track, it)).transpose()?.flatten();
+        let runs = Outline::bearing_on(outlines, period, over_time);
+        // A boat that fell back to a program with no journal may have reported the version far from any entry about it.
+        let reach = runs.first().zip(runs.last()).map(|(first, last)| {
+            let is_latest = outlines.last().is_some_and(|it| it.run == last.run);
+            When { earliest: first.began_ms, latest: if is_latest { u64::MAX } else { last.ended.latest } }
+        });
+        let reaches_reports = reported
+            .and_then(|it| it.meet(period))
+            .is_none_or(|it| reach.and_then(|reach| reach.meet(it)) == Some(it));
+        let chronicle = match question.boats.is_empty() && reaches_reports {
+            true => self.database.runs(id, runs.iter().map(|it| it.run))?,
             false => self.database.chronicle(id)?,
         };
         let timeline = Timeline::new(chronicle, self.track);
@@ -137,7 +144,7 @@ impl Search<'_> {
         let is_certain = question.at.map(|_| matches!(spans[..], [span] if is_known(span)));
         let is_open = spans.iter().any(|span| matches!(span.state, State::Unknown(_)));
         if let Some(version) = question.version {
-            spans = self.about(version, &timeline, spans);
+            spans = self.about(version, reported, &timeline, spans);
         }
         let reports = match question.at {
             Some(_) if question.wants_health || is_open => self.nearest(id)?,
@@ -158,8 +165,14 @@ impl Search<'_> {
     }
 
     /// The spans in which the boat had the version, or may have. Any gap may hide it. Over a period, though, only the gaps that
-    /// border on it or have lost entries are listed, or every restart of every boat would be.
-    fn about<'t>(&self, version: Version, timeline: &'t Timeline, mut spans: Vec<&'t Span>) -> Vec<&'t Span> {
+    /// border on it, have lost entries, or lie among the times when the boat `reported` it are listed, or every restart would be.
+    fn about<'t>(
+        &self,
+        version: Version,
+        reported: Option<When>,
+        timeline: &'t Timeline,
+        mut spans: Vec<&'t Span>,
+    ) -> Vec<&'t Span> {
         let all = timeline.spans();
         let beside = all.windows(2).filter(|pair| pair.iter().any(|it| it.state.names(version))).flatten();
         let beside = Vec::from_iter(beside.filter(|it| matches!(it.state, State::Unknown(_))));
@@ -167,6 +180,7 @@ impl Search<'_> {
             State::Unknown(gap) => {
                 self.question.at.is_some()
                     || gap == Gap::Lost
+                    || reported.is_some_and(|it| span.extent().meet(it).is_some())
                     || timeline.known_until().is_none()
                     || beside.iter().any(|&it| std::ptr::eq(it, span))
             }

@@ -131,7 +131,7 @@ impl Display for Span {
             Some(Why::Reload) => ", loaded again",
             Some(Why::NoModel) => ", since the track had no model yet",
             Some(Why::BeforeJournal) => ": shore has no entry this early",
-            Some(Why::Restart) => ": the daemon was down or starting",
+            Some(Why::Restart) => ": the daemon was down, starting, or too old to keep a journal",
             Some(Why::Lost) => ": entries are missing",
             Some(Why::Unheard) if self.began.latest.is_none() => ": shore has no journal from the boat",
             Some(Why::Unheard) => ": nothing later has come from the boat",

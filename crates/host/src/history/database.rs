@@ -31,6 +31,10 @@ const SCHEMA: &str = "
         track TEXT, boat INTEGER, run INTEGER, follows INTEGER, began_ms INTEGER NOT NULL, known_ms INTEGER NOT NULL,
         ended_ms INTEGER NOT NULL, lowest INTEGER NOT NULL, highest INTEGER NOT NULL, PRIMARY KEY (track, boat, run)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS reported (
+        track TEXT, version INTEGER, boat INTEGER, first_s INTEGER NOT NULL, last_s INTEGER NOT NULL,
+        PRIMARY KEY (track, version, boat)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS readings (
         boat INTEGER, track TEXT, unix_s INTEGER, version INTEGER, score REAL, is_unhealthy INTEGER NOT NULL,
         PRIMARY KEY (boat, track, unix_s)
@@ -162,6 +166,20 @@ impl Database {
         Ok(query.query_map(range, reading)?.collect::<Result<_, _>>()?)
     }
 
+    /// From the boat's first reading that names the version to its last.
+    pub fn reported(&self, boat: BoatId, track: TrackName, version: Version) -> Result<Option<When>> {
+        let sql = "SELECT first_s, last_s FROM reported WHERE track = ? AND version = ? AND boat = ?";
+        let range = |row: &Row| {
+            let unix_ms = |column| row.get::<_, i64>(column).map(|it| (it as u64).saturating_mul(1000));
+            Ok(When { earliest: unix_ms(0)?, latest: unix_ms(1)? })
+        };
+        Ok(self
+            .0
+            .prepare_cached(sql)?
+            .query_row(params![track.as_str(), version.0, boat.0], range)
+            .optional()?)
+    }
+
     /// Two files that give the same for a boat have nothing of it to tell each other.
     pub(super) fn summary(&self, boat: BoatId) -> Result<(u64, (i64, i64))> {
         let sql = "SELECT count(*), coalesce(sum(unix_s), 0) FROM readings WHERE boat = ?";
@@ -214,6 +232,16 @@ fn file(connection: &Connection, filing: &Filing) -> Result<Option<Filed>> {
             connection
                 .prepare_cached("INSERT OR REPLACE INTO readings VALUES (?, ?, ?, ?, ?, ?)")?
                 .execute(params![boat.0, track.as_str(), signed(*unix_s), version, score, is_unhealthy])?;
+            let widen = "INSERT INTO reported VALUES (?1, ?2, ?3, ?4, ?4)
+                ON CONFLICT DO UPDATE SET first_s = min(first_s, ?4), last_s = max(last_s, ?4)";
+            if let Some(version) = version {
+                connection.prepare_cached(widen)?.execute(params![
+                    track.as_str(),
+                    version,
+                    boat.0,
+                    signed(*unix_s)
+                ])?;
+            }
         }
     }
     Ok(None)

@@ -10,7 +10,7 @@ const SPANS_LISTED = 200;
 const UTC = new Intl.DateTimeFormat("en-GB", { timeZone: "UTC", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit" });
 const WHY = {
   start: "at a start", switch: "by a switch", revert: "by a revert", reload: "loaded again", no_model: "the track had no model yet",
-  before_journal: "shore has no entry this early", restart: "the daemon was down or starting", lost: "entries are missing",
+  before_journal: "shore has no entry this early", restart: "the daemon was down, starting, or too old to keep a journal", lost: "entries are missing",
   unheard: "nothing later has come from the boat",
 };
 
