@@ -54,12 +54,15 @@ compare one boat's fingerprint every two seconds. Cursors would be quicker, but 
 | A fleet's pieces are spread over | Batches when 300 boats behind one relay fall sick (mean of seeds 1 to 5; the test allows 4,500) |
 |---|--:|
 | 0.3 s for each boat | 4,629 |
-| **1 s for each boat** | CROWD |
+| 1 s for each boat | 4,829, with one run of 7,576 |
+| **The same, after a wait of half that time** | 4,489, with one run of 6,009 |
 
 We had reckoned only with shore's intake, of which three pieces a second are an eighth. But in a crowd each piece is a frame of its own, which collides and is
 repeated. Sending a piece with the boat's next report was weighed, and not built: all would then pass shore's intake in the same 50 s as the news of a revert.
 
-COST
+The second row surprised us, and says more of the test than of the pace. The air that reports took in each minute was the same with and without journals.
+But one run lasted 180 s and the others about 100, and the test counts batches until the end. With the wait, no piece leaves in that test's first
+150 s, so its figure is still within 1% of its limit for other reasons. The three rows are also from three states of the rest of the protocol.
 
 ## The database
 
@@ -69,10 +72,12 @@ A row is one run, as a blob with a sum. The benchmark is a year of 900 boats tha
 |---|--:|--:|--:|
 | Work out each boat's whole year | 5 s | 6 s | 411 MB |
 | Pick the runs by a table of outlines | 0.58 s | 0.94 s | 471 MB |
-| And read them in one transaction | TXN |
+| And read them in one transaction (taken back) | 0.59 s | 0.92 s | 471 MB |
 
 We had guessed 0.4 s for the first row. Storing finished spans was not tried, since a late entry can narrow the times of many earlier ones.
 A question about named boats still reads all of their runs, in some 10 ms each.
+
+SQLite is bundled. `cargo deny` accepts it, and a small program with the same features links for ARM64 with Debian's cross compiler.
 
 ## The check
 
@@ -80,6 +85,7 @@ Every simulated run ends by asking each copy of the history about the moments ar
 (`sim/hindsight.rs`). At first that checked no time in most runs, and so passed for nothing: by default a simulated shore's clock begins again at each start.
 A test that demanded a count of loads showed it. The check now uses that clock until shore restarts, and the seeds from 300,000,000 give shore a right one.
 
-SWARM
+Seeds 300,000,000 to 300,000,029 pass, and no run has yet shown a wrong answer. No bug has been planted to show that this check can fail.
+An independent check on real daemons found that `--version` left out a boat that had run the version on 0.3.0, though shore had its report.
 
 The simulator keeps the chronicles in memory. SQLite, and the mending of one place from the other, are tested only on real files.
