@@ -91,6 +91,8 @@ pub(super) const RELAPSE_DELAY: Backoff = Backoff::seconds(30, DAY);
 pub(super) const RELAPSE_WINDOW: Duration = seconds(HOUR);
 /// The rest after `may_switch` has said no. A turn between two survey lines may last only five seconds.
 pub(super) const ASK_AGAIN: Duration = seconds(2);
+/// A yes is old this long after the question. A frozen daemon cannot tell when the answer came.
+pub(super) const YES_LASTS: Duration = seconds(5);
 /// The rest after it has failed or hung.
 pub(super) const ASK_AGAIN_AFTER_FAILURE: Duration = seconds(10);
 /// Shore is told once the command has done nothing else for this long. A guess at the restart of a service that it asks.

@@ -65,6 +65,38 @@ fn a_yes_that_is_taken_back_during_the_verification_does_not_count() {
 }
 
 #[test]
+fn a_yes_that_comes_late_is_asked_for_once_more() {
+    for (then, runs) in [(Answer::Failed, 2), (Answer::Passed, 3)] {
+        let mut boat = waiting();
+        let answer = |boat: &mut Aboard, seconds, mut first: Option<Answer>, then: Option<Answer>| {
+            boat.pass(seconds, |hook, version| match hook {
+                Hook::MaySwitch => first.take().or(then),
+                _ => obeys(hook, version),
+            })
+        };
+        answer(&mut boat, 30, Some(Answer::Passed), None);
+        answer(&mut boat, 30, Some(Answer::Passed), None);
+        assert_eq!(boat.has, Some(2));
+        answer(&mut boat, 10, Some(then), NO);
+        assert_eq!((boat.has, count(&boat, Hook::Check)), (Some(runs), 1));
+    }
+}
+
+#[test]
+fn a_detector_that_activate_could_not_reach_may_still_be_at_work() {
+    let mut boat = waiting().restart();
+    boat.calls.clear();
+    for seconds in [20, 200] {
+        boat.pass(seconds, |hook, version| match hook {
+            Hook::MaySwitch => NO,
+            Hook::Activate if seconds == 20 => Some(Answer::DidNotRun),
+            _ => obeys(hook, version),
+        });
+    }
+    assert!(boat.has == Some(2) && !boat.calls.contains(&(Hook::Activate, 3)) && state(&boat).is_waiting());
+}
+
+#[test]
 fn what_rots_during_the_wait_is_repaired_and_not_blamed() {
     let mut boat = waiting();
     boat.corrupt(3);

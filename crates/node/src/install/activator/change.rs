@@ -38,6 +38,10 @@ pub(super) struct Change {
     pub verified_at: Time,
     /// Whether its swap succeeded, once that has ended.
     pub swapped: Option<bool>,
+    /// When `may_switch` was asked for the yes that the offer rests on.
+    pub asked_at: Option<Time>,
+    /// The offer is saved, and `may_switch` is being asked once more.
+    pub is_offered: bool,
 }
 
 impl Change {
@@ -52,6 +56,8 @@ impl Change {
             delays_a_reload: false,
             verified_at: now,
             swapped: None,
+            asked_at: None,
+            is_offered: false,
         }
     }
 }
@@ -339,7 +345,7 @@ impl Activator {
     ) {
         let is_noted = result.inspect_err(|error| out.disk_error(error)).is_ok();
         match self.change.take_if(|change| change.step == Step::Offer && change.release == *release) {
-            Some(change) if is_noted => self.begin_step(now, out, change, Step::Swap),
+            Some(change) if is_noted => self.swap_if_still_safe(now, out, change),
             Some(change) => self.fail_to_swap(now, out, installed, &change),
             None => {}
         }

@@ -7,8 +7,9 @@
 //! ```
 //!
 //! - The last thing before a swap is a yes, and the last thing before that is a verification.
+//! - A yes that has grown old by the time that the offer is saved is asked for once more.
 //! - Waiting costs no reads, writes or samples, and a `check` that has passed is not run again.
-//! - A boat that runs no model does not ask, and neither does one that a waiver names.
+//! - A boat that is known to run no model does not ask, and neither does one that a waiver names.
 //! - An answer says nothing of the version.
 
 use std::time::Duration;
@@ -18,7 +19,7 @@ use driftnet_release::{MaySwitch, Release, ReleaseId, Version};
 
 use super::{Activator, Change, Installed, Step};
 use crate::{
-    install::timers::{ASK_AGAIN, ASK_AGAIN_AFTER_FAILURE, ASKING_FAILS_AFTER},
+    install::timers::{ASK_AGAIN, ASK_AGAIN_AFTER_FAILURE, ASKING_FAILS_AFTER, YES_LASTS},
     ledger::Ledger,
     output::{Answer, Event, Outputs},
 };
@@ -26,7 +27,7 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Moment {
     has_command: bool,
-    /// The release that has passed its `check`, and has yet to be offered.
+    /// The release that has passed its `check`, and has yet to be swapped in.
     checked: Option<ReleaseId>,
     wait: Option<Wait>,
 }
@@ -92,8 +93,12 @@ impl Activator {
     }
 
     fn must_ask(&self, ledger: &Ledger, release: &Release) -> bool {
+        // An `activate` that could not be run has left the detector as it was.
+        let may_run_on =
+            |it: &&Release| self.refuses.is_none() && self.stop().is_none() && !ledger.is_rolled_back(it);
+        let running = self.running().or(self.chosen.as_ref().filter(may_run_on));
         self.moment.has_command
-            && self.running().is_some_and(|it| it.model != Release::blank().model)
+            && running.is_some_and(|it| it.model != Release::blank().model)
             && !ledger.waives(release, self.boat)
     }
 
@@ -143,12 +148,23 @@ impl Activator {
         if change.step == (Step::Ask { is_verified: false }) {
             installed.begin_try(out, &change.release);
             self.begin_step(now, out, change, Step::Verify);
-        } else if self.waits.may_swap(now) {
-            self.moment.checked = None;
-            self.begin_step(now, out, change, Step::Offer);
-        } else {
+        } else if !self.waits.may_swap(now) {
             self.change = Some(Change { step: Step::VerifyAgain { passed: true }, ..change });
+        } else if change.is_offered {
+            self.swap_if_still_safe(now, out, change);
+        } else {
+            self.begin_step(now, out, Change { asked_at: Some(change.step_began), ..change }, Step::Offer);
         }
+    }
+
+    /// Call once the offer is saved. Only one yes is doubted, or a slow command would never do.
+    pub(super) fn swap_if_still_safe(&mut self, now: Time, out: &mut Outputs, change: Change) {
+        if change.asked_at.is_some_and(|at| now - at > YES_LASTS) {
+            let change = Change { asked_at: None, is_offered: true, ..change };
+            return self.begin_step(now, out, change, Step::Ask { is_verified: true });
+        }
+        self.moment.checked = None;
+        self.begin_step(now, out, change, Step::Swap);
     }
 
     fn wait_for_a_moment(&mut self, now: Time, out: &mut Outputs, version: Version, has_failed: bool) {
