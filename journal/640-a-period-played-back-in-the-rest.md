@@ -19,11 +19,17 @@ Each row is 45 MB to 1,000 boats. Seeds from 78101 are fleets that broke a limit
 | `even`, 5% | survey | 78101 | 975; **3.5; 14.8; 320** | 1,027; 1.8; 9.1; 226 | 2; 10; 250 |
 | | island | 78102 | 922; **2.5; 14.9; 269** | 930; 0.9; 6.5; 206 | |
 | | harbours | 78103 | 1,186; **2.3**; 8.2; 186 | 1,123; 0.8; 4.7; 195 | |
+| | marina | 78101 | 1,260; **3.6; 11.5; 311** | 1,051; 1.5; 6.2; 213 | |
 | | marina | 64101 | | 1,015; 1.2; 5.4; 205 | |
 | `even`, 10% | survey | 64102 | | 1,513; 1.6; 8.8; 165 | 2; 10; 250 |
 | `relayed`, 10%, with rests 23% full | survey | 64101 | | 1,576; **3.3**; none has enough messages; 213 | 3; 10; 250 |
+| The same, 20% full, which was kept | survey | 64101 | | 1,712; **3.5**; the same; 212 | |
 
 The targets for the seconds are 1,100, 1,400 and 1,200. The last two are missed.
+
+**The relayed row still breaks its limit on this fleet.** Longer rests cut the loss over the whole delivery from 1.6 points to 1.2, but not that of the worst
+minute, so some episode causes that, and not the steady state. It is not in the first 100 s, which lose 2.0. It has not been traced. The next step is to print
+the loss by the minute, and look at the reports that all boats send as the delivery ends.
 
 ## Where the messages are lost
 
