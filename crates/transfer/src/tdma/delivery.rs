@@ -6,6 +6,8 @@
 
 use driftnet_base::{BoatId, Fraction};
 
+use super::link::Link;
+
 /// A round in which two senders met says little about the next, so the figures of this many are kept.
 const ROUNDS: usize = 5;
 /// A place is as bad as it is for this share of the boats there.
@@ -28,6 +30,7 @@ pub(super) struct Delivery {
     had_a_clear_round: bool,
     /// Whether the neighbour has spoken late enough in this round to have had a figure.
     pub has_reported: bool,
+    pub link: Link,
     /// How many clear rounds in a row have brought the neighbour nothing.
     unheard: u8,
 }
@@ -63,6 +66,7 @@ impl Delivery {
 
     pub fn end_round(&mut self) {
         let was_clear = std::mem::take(&mut self.is_clear);
+        self.link.end_round(self.this_round.filter(|_| was_clear));
         if std::mem::take(&mut self.has_reported) && was_clear {
             self.unheard = if self.is_listening() { 0 } else { self.unheard.saturating_add(1) };
         }
@@ -86,11 +90,14 @@ pub(super) struct WorstDelivery {
     teller: Option<BoatId>,
     /// What counted in the last round.
     earlier: Option<Fraction>,
+    /// Whether the worst figure counts by itself.
+    one_will_do: bool,
 }
 
 impl WorstDelivery {
     pub fn get(&self) -> Fraction {
-        [self.here, self.earlier, self.told[1]].into_iter().flatten().min().unwrap_or(Fraction::ONE)
+        let told = if self.one_will_do { self.told[0] } else { self.told[1] };
+        [self.here, self.earlier, told].into_iter().flatten().min().unwrap_or(Fraction::ONE)
     }
 
     /// Takes the figure of a neighbour that is further from shore.
@@ -116,6 +123,12 @@ impl WorstDelivery {
         };
         *self = Self { here: here.get(place).copied(), earlier, ..Self::default() };
     }
+
+    /// Beside other traffic the figure `here` is for this boat's own [links](super::link), so only one boat can tell of it.
+    /// That boat could slow the fleet far more by telling of heavy traffic.
+    pub fn end_round_beside_traffic(&mut self, here: Option<Fraction>) {
+        *self = Self { here, earlier: self.told[0], one_will_do: true, ..Self::default() };
+    }
 }
 
 #[cfg(test)]
@@ -134,6 +147,16 @@ mod tests {
         worst.end_round(Vec::new());
         assert_eq!(worst.get(), POOR);
         worst.end_round(Vec::new());
+        assert_eq!(worst.get(), Fraction::ONE);
+    }
+
+    #[test]
+    fn beside_other_traffic_one_figure_is_enough() {
+        let mut worst = WorstDelivery::default();
+        worst.end_round_beside_traffic(None);
+        worst.hear(None, POOR);
+        assert_eq!(worst.get(), POOR);
+        (0..2).for_each(|_| worst.end_round_beside_traffic(None));
         assert_eq!(worst.get(), Fraction::ONE);
     }
 

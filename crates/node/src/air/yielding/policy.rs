@@ -8,10 +8,13 @@ use driftnet_base::{LEAST_SHARE, MAX_DATAGRAM, Radio, Spells};
 use super::timers;
 
 /// The share for short spells beside messages that go one hop.
-const BESIDE_ONE_HOP: f64 = 0.6;
+const BESIDE_ONE_HOP: f64 = 0.58;
+/// Above this load those messages use up their early tries on each other, and the share is lower.
+const BUSY_HOSTS: f64 = 0.09;
+const BESIDE_BUSY_HOSTS: f64 = 0.5;
 /// The share beside relayed messages, which can be lost at each of many hops.
 const BESIDE_RELAYED: f64 = 0.35;
-/// Above this load, relays use up their early tries on each other, and the share is lower still.
+/// Relays do so at a lower load.
 const BUSY_RELAYS: f64 = 0.07;
 const BESIDE_BUSY_RELAYS: f64 = 0.3;
 /// The most share within a cap's own spells. Two senders that defer to each other then fit in those, so a turn needs no
@@ -35,6 +38,7 @@ pub(super) fn short(radio: &Radio, load: f64, is_relayed: bool, frame_length: us
     let (length, most) = match is_relayed {
         true if load > BUSY_RELAYS => (timers::SHORTEST_SPELL, BESIDE_BUSY_RELAYS),
         true => (timers::SHORTEST_SPELL, BESIDE_RELAYED),
+        false if load > BUSY_HOSTS => (timers::SHORT_SPELL, BESIDE_BUSY_HOSTS),
         false => (timers::SHORT_SPELL, BESIDE_ONE_HOP),
     };
     let rests = SHORT_RESTS + SHORT_RESTS_FOR_LOAD * (load + (load - HEAVY).max(0.0));
