@@ -32,8 +32,9 @@ const RELAYS_MISMATCH: f64 = 0.2;
 /// their mean, and they take fewer frames a second than this.
 const HEARTBEATS_VARIANCE: f64 = 0.3;
 const HEARTBEATS_RATE: f64 = 5.5;
-/// Traffic may be beginning if so many samples in a row have some. NTP's first requests are two seconds apart.
-const FIRST_SAMPLES: usize = 3;
+/// Traffic may be beginning if so many samples in a row have some. NTP's first requests are two seconds apart, and a
+/// stray frame may fall between two of them.
+const FIRST_SAMPLES: usize = 4;
 
 /// What a network interface has carried since any fixed moment, less Driftnet's own frames. Bytes are counted from the
 /// IP header on.
@@ -277,10 +278,10 @@ mod tests {
     #[test]
     fn a_heartbeat_is_suspected_within_seconds_and_ntp_is_not() {
         let suspected_at = |every: u64| {
-            let sends = |second: u64| [u64::from(second.is_multiple_of(every)), 0];
+            let sends = |second: u64| [u64::from(second.is_multiple_of(every) || second == 5), 0];
             readings(1, Hearing::Talk, sends).iter().position(|it| it.may_be_steady)
         };
-        assert_eq!([1, 2].map(suspected_at), [Some(3), None]);
+        assert_eq!([1, 2].map(suspected_at), [Some(4), None]);
     }
 
     #[test]
