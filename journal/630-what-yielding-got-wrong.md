@@ -43,7 +43,7 @@ A fleet that started just before a release lost 18.6 points in the half minute t
 | **A quicker test, which only stations in their own first minute heed** | Chosen. A host that has sent in four seconds running makes an *early* sighting, which any sure one replaces. A false one costs at most that minute. Three seconds were too few: on real hosts, one IPv6 solicitation between two NTP requests was enough. |
 
 The probe also had to stop its batches when traffic comes to light, since it begins within those seconds. With the strip started one second before the
-release, `relayed` 10% then lost 2.5 points, and `even` 5% lost 1.6. Traffic that begins in the middle of a delivery still waits half a minute for its room.
+release, `relayed` 10% then lost 2.5 points, and `even` 5% lost 1.6, while three seconds were still enough. With four, `relayed` lost 2.9. Traffic that begins in the middle of a delivery still waits half a minute for its room.
 
 ## Heartbeats both ways
 

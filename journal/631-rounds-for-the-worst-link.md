@@ -8,7 +8,19 @@ Unless it says otherwise, a figure is one simulated run with seed 1, of 20 MB to
 
 ## The result
 
-RESULT
+These are single runs of 45 MB to 1,000 boats. We tuned on smaller fleets of other seeds, and made one trial on the archipelago. They were made before the timetable for narrow fleets was merged.
+
+| Traffic | Fleet and seed | Seconds before | Now | Loss before | Now | Worst boat before | Now | Copies |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `even` 5% | outposts 78102 | 2,569 | 1,847 | 1.0 | 0.9 | 6.2 | 6.2 | 1.67 |
+| | harbours 78103 | 2,486 | 1,800 | 2.7 | 2.1 | 8.5 | 8.4 | 1.72 |
+| | patrols 78101 | 2,187 | 2,263 | 2.1 | 2.1 | 8.8 | 7.9 | 1.99 |
+| | survey 78101 | 1,649 | 1,650 | **3.1** | 2.5 | 7.0 | 7.1 | 1.70 |
+| `even` 10% | archipelago 8801 | 2,723 | 2,821 | 2.9 | 2.6 | **12.2** | 9.5 | **2.28** |
+| `relayed` 10% | archipelago 8801 | 3,144 | 3,124 | 3.8 | 3.8 | 8.5 | 9.6 | 1.64 |
+
+The four are the three slowest of those ten fleets, and the one that broke the limit on loss, so they flatter the change: the other six were not run again. Wide fleets lose a little, since they have other
+ways round a bad link. At 5% and the old share, that trial took 1,735 s for 1,640. At 10% the archipelago's copies rose from 1.99. All three targets for the seconds are still missed.
 
 ## Where the seconds go
 
@@ -56,17 +68,18 @@ Three small changes went in with these, and were not timed alone:
 
 ## The shares
 
-Control's loss comes first, so two shares fell and one rose.
+Control's loss comes first, so two shares fell, and one could not rise.
 
 | Traffic | Share | Seconds | Loss | Worst boat | |
 |---|--:|--:|--:|--:|---|
-| `even` 5%, `survey`, seven runs | 0.6 | | 3.0 to 3.3 | 7 to 11 | Over the limit, so **0.58** |
+| `even` 5%, `survey`, most runs | 0.6 | | 3.0 to 3.3 | 7 to 11 | Over the limit, so **0.58** |
 | `even` 10%, `survey`, 15 MB | 0.55 | 986 | 5.0 | 13.5 | A load told as 12% got this |
 | | **0.5** | 1,041 | 3.1 | 7.4 | Now from a load of 9% |
 | | 0.5, one symbol in a spell | 1,014 | 3.2 | 11.4 | |
 | | 0.45 | 1,232 | 2.1 | 8.0 | |
 | `relayed` 10%, four fleets of 300, 9 MB | 0.3 | 689 | At most 3.1 | | |
-| | 0.33 | 631 | At most 3.4 | | RELAYED |
+| | 0.33 | 631 | At most 3.4 | | |
+| The same on the archipelago, 45 MB | 0.32 | 3,084 | 5.4 | 9.8 | The short runs misled us, so **0.3** stays |
 
 ## What failed
 
@@ -87,7 +100,7 @@ tries gave 1.2 times the throughput at the same loss for one-hop traffic, and le
 
 A message whose addressee hears a hidden sender loses 5.6% at a share of 0.5, 11% at 0.6 and 22% at 0.7, however light the load. A boat can be so placed in two rounds of three. So ten points for the worst
 boat allow a share of about 0.62, whatever the protocol does with it. With the worst link's 0.6 for 0.8, the main job then takes 860 × 1.27 / 0.62, or **about 1,750 s** for fleets that
-depend on such a link. At 10% it is 860 × 1.5 / 0.5, or 2,600 s, and beside relayed traffic 860 × 1.1 / 0.32, or 2,950. The 900 s of the free share would need hosts that wait for the rests, which is what a gate does.
+depend on such a link. At 10% it is 860 × 1.5 / 0.5, or 2,600 s, and beside relayed traffic 860 × 1.1 / 0.3, or 3,150. The 900 s of the free share would need hosts that wait for the rests, which is what a gate does.
 
 At 10% the worst link delivers half of its symbols, so one sending of each chunk is two copies already. Fleets of 150 carried 2.3 to 2.5.
 

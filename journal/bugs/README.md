@@ -664,6 +664,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Two radios on one interface take each other's frames for other traffic, and fall to a fifth of the air | fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | With an MTU under 1,500, the fragments of symbols pass for other traffic. Left: on a host that has real traffic too, fragments of lost symbols add to the load (from reading) | partly fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | Other traffic in frames of 1,400 bytes loses 12 to 14 points to a delivery, where frames of 200 lose 3 | fixed | [630](../630-what-yielding-got-wrong.md) |
+| 26. Found since 0.3.0 | Where other traffic takes a tenth of the air everywhere, the worst link delivers half of its symbols, and carries up to 2.5 copies | open | [631](../631-rounds-for-the-worst-link.md#the-roofline-without-a-gate) |
 | 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | fixed | [650](../650-an-order-about-the-air.md#the-forecast) |
