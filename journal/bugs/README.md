@@ -641,8 +641,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | An older renewal of a dead schedule gives a whole new lease (from reading) | fixed | [402](../402-three-tests-that-passed-by-luck.md) |
 | 26. Found since 0.3.0 | The forecast counts only a long, slow radio, or one that is dead at shore | fixed | [542](../542-what-shore-knows-of-radios.md) |
 | 26. Found since 0.3.0 | `publish` runs a program's strings together, takes them for a key, and refuses Driftnet's own program | fixed |  |
-| 26. Found since 0.3.0 | A further radio can slow a delivery, by a tenth as a rule and once by two thirds, if it is short, lossy or on few boats. Pairs of boats then carry up to 2.6 copies, and one fleet in 30 carried 2.04 on two equal radios | open | [601](../601-stripes.md) |
-| 26. Found since 0.3.0 | Reports take the radio with the fewest hops however slow it is, which delays a recall by a minute or two | open | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
+| 26. Found since 0.3.0 | A further radio can slow a delivery, by a tenth as a rule and once by two thirds, if it is short, lossy or on few boats. Left: a lone relay's neighbours then hear up to 2.8 copies, and one fleet in 30 carried 2.04 on two equal radios | partly fixed | [660](../660-a-further-radio-must-not-slow-a-delivery.md), [661](../661-two-copies-over-all-radios.md) |
+| 26. Found since 0.3.0 | Reports take the radio with the fewest hops however slow it is, which delays a recall by a minute or two. Left: a long radio that loses most frames | partly fixed | [660](../660-a-further-radio-must-not-slow-a-delivery.md) |
 | 26. Found since 0.3.0 | A config release that breaks radio 1 passes its trial on radio 2, and cuts off a boat behind that has only radio 1 | fixed | [319](../319-a-trial-needs-a-control.md#several-radios) |
 | 26. Found since 0.3.0 | A config release changes a further radio's kind. Left: a radio that only an earlier release added | partly fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
 | 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |

@@ -37,6 +37,8 @@ pub struct Neighbours {
     /// The hops to shore by this radio's neighbours or an uplink, and by the station's other radios.
     direct: u8,
     elsewhere: u8,
+    /// A way by this radio counts as at least this many hops.
+    fewest: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,7 @@ impl Neighbours {
             has_uplink: false,
             direct: UNREACHABLE,
             elsewhere: UNREACHABLE,
+            fewest: 0,
         };
         neighbours.count_hops();
         neighbours
@@ -113,9 +116,19 @@ impl Neighbours {
         self.direct
     }
 
+    /// What the way by this radio counts as, beside the ways by the others.
+    pub fn counted_hops(&self) -> u8 {
+        if self.own.is_shore() || self.has_uplink { self.direct } else { self.direct.max(self.fewest) }
+    }
+
+    /// From the next count on, any way to shore by this radio counts as at least so many hops.
+    pub fn set_fewest_hops(&mut self, hops: u8) {
+        self.fewest = hops;
+    }
+
     /// The station is so many hops from shore by another of its radios.
     pub fn set_hops_elsewhere(&mut self, hops: u8) {
-        (self.elsewhere, self.hops) = (hops, self.direct.min(hops));
+        (self.elsewhere, self.hops) = (hops, self.counted_hops().min(hops));
     }
 
     /// The neighbours that are nearer to shore than this station.
@@ -240,7 +253,7 @@ impl Neighbours {
         let ways = self.iter().map(|(_, neighbour)| neighbour.hops).chain(self.has_uplink.then_some(0));
         let nearest = ways.min().unwrap_or(UNREACHABLE);
         self.direct = if self.own.is_shore() { 0 } else { UNREACHABLE.min(nearest + 1) };
-        self.hops = self.direct.min(self.elsewhere);
+        self.hops = self.counted_hops().min(self.elsewhere);
     }
 }
 

@@ -40,6 +40,16 @@ pub trait Chunks {
         None
     }
 
+    /// How many copies of the stream the station has sent in chunks that another of its radios had sent before.
+    fn resent(&self, _id: StreamId) -> f64 {
+        0.0
+    }
+
+    /// Whether this is a further radio, and the first is sending nearly every chunk of the stream as soon as it comes.
+    fn first_radio_sends_all(&self, _id: StreamId) -> bool {
+        false
+    }
+
     /// Whether the station has a far quicker radio that works.
     fn is_outpaced(&self) -> bool {
         false

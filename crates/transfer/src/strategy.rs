@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Position, Radio, Rng, Spells, Time, crowd};
+use driftnet_base::{
+    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Position, Radio, Rng, Spells, Time, crowd,
+};
 
 use crate::{Chunks, Counters, Payload, Protocol, SymbolId};
 
@@ -123,6 +125,13 @@ impl Context<'_> {
     /// The radio, with the current [limit](Air::limit) as its share.
     pub fn limited(&self) -> Radio {
         Radio { share: self.air.limit().min(self.radio.share), ..self.radio }
+    }
+
+    /// How many times longer the station's first radio takes over a frame than this one, and at least 1. Chunks may have to
+    /// cross a strait that only the first spans, so a quicker radio must wait as long for them.
+    pub(crate) fn patience(&self) -> f64 {
+        let slower = |it: Radio| it.airtime(MAX_DATAGRAM).div_duration_f64(self.radio.airtime(MAX_DATAGRAM));
+        self.chunks.first_radio().map_or(1.0, slower).max(1.0)
     }
 
     /// The world for a sender that treats the current limit just as it would a cap.

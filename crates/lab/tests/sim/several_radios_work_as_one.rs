@@ -84,6 +84,25 @@ fn a_sick_release_is_recalled_though_either_radio_dies_as_it_is_staged() {
     }
 }
 
+/// The slow radio reaches shore from every boat, and the first needs four hops from the last.
+#[test]
+fn reports_take_a_slow_radio_only_when_the_first_has_no_way_to_shore() {
+    let last_log = |radios: &str, events: &[String]| {
+        let got_one = |it: &Happening| matches!(it, Happening::GotLog { .. });
+        Run::passing(radios, events, "running = 1").times(Some("shore"), got_one).pop().unwrap()
+    };
+    let all = [event("at = '0s'", "logs", "boats = 'all'"), event("at = '8m'", "heal", "")];
+    let (alone, beside) = (last_log("", &all), last_log("[radios.2]\nrate = '2kbps'\nrange = 8.0", &all));
+    assert!(beside < alone + 60.0, "{beside} s, and {alone} s on one");
+    let cut_off = [
+        event("at = '0s'", "radio-off", "radio = 1\nboats = 'shore'"),
+        event("at = '0s'", "logs", "boats = 'boat12'"),
+        event("at = '8m'", "heal", ""),
+    ];
+    let took = last_log("[radios.2]\nrate = '50kbps'\nrange = 4.0", &cut_off);
+    assert!(took < 200.0, "{took} s");
+}
+
 #[test]
 fn a_rollback_takes_the_quickest_radio() {
     for radios in ["latency = '900ms'\n[radios.2]", "[radios.2]\nlatency = '900ms'"] {

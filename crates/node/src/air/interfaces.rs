@@ -1,20 +1,21 @@
 //! All of a station's radios, and the one way to shore that they share.
 //!
 //! A station has one count of hops, the least by any radio, and says it on all of them. So a fleet that only its radios together
-//! connect has a way to shore from every boat.
+//! connect has a way to shore from every boat. A slow radio counts only as a [last resort](super::last_resort).
 
 use std::ops::{Deref, DerefMut};
 
-use driftnet_base::{BoatId, Neighbour, Radio, RadioNumber, UNREACHABLE};
+use driftnet_base::{BoatId, MAX_DATAGRAM, Neighbour, Radio, RadioNumber, Time, UNREACHABLE};
 use driftnet_release::{Earshot, RadioReach};
 
-use super::Interface;
+use super::{Interface, last_resort::LastResort};
 use crate::context::Context;
 
 /// In the order of their numbers. There is always a first.
 pub(crate) struct Interfaces {
     all: Vec<Interface>,
     homeward: usize,
+    last_resort: LastResort,
 }
 
 impl Interfaces {
@@ -23,7 +24,7 @@ impl Interfaces {
         let all = Vec::from_iter(all);
         let is_in_order = all.is_sorted_by(|a, b| a.number < b.number);
         assert!(is_in_order && all[0].number == RadioNumber::FIRST, "radios come in order, from the first");
-        Self { all, homeward: 0 }
+        Self { last_resort: LastResort::new(all.iter().map(|it| it.radio)), all, homeward: 0 }
     }
 
     pub fn place_of(&self, radio: RadioNumber) -> Option<usize> {
@@ -44,16 +45,24 @@ impl Interfaces {
         &mut self.all[self.homeward]
     }
 
+    /// Call about once a second.
+    pub fn review(&mut self, now: Time) {
+        self.last_resort.review(now);
+        self.count_hops();
+    }
+
     /// Call whenever a radio's count of hops may have changed.
     pub fn count_hops(&mut self) {
         if self.all.len() == 1 {
             return;
         }
-        let direct = |it: &Interface| it.neighbours.direct_hops();
+        self.last_resort.handicap(&mut self.all);
+        let direct = |it: &Interface| it.neighbours.counted_hops();
         let least = self.all.iter().map(direct).fold(UNREACHABLE, u8::min);
         self.all.iter_mut().for_each(|it| it.neighbours.set_hops_elsewhere(least));
         if direct(self.homeward()) > least || self.homeward().neighbours.count() == 0 {
-            let rank = |it: &&Interface| (direct(it), it.neighbours.count() == 0);
+            let rank =
+                |it: &&Interface| (direct(it), it.neighbours.count() == 0, it.radio.airtime(MAX_DATAGRAM));
             self.homeward = self.all.iter().min_by_key(rank).map_or(0, |it| it.place);
         }
     }
@@ -61,10 +70,10 @@ impl Interfaces {
     /// A report has gone unanswered. The radio may have died, so the next that is as near to shore takes over.
     pub fn try_another_way(&mut self) {
         self.count_hops();
-        let hops = self.homeward().neighbours.direct_hops();
+        let hops = self.homeward().neighbours.counted_hops();
         let mut in_turn = (1..self.all.len()).map(|step| &self.all[(self.homeward + step) % self.all.len()]);
         self.homeward =
-            in_turn.find(|it| it.neighbours.direct_hops() == hops).map_or(self.homeward, |it| it.place);
+            in_turn.find(|it| it.neighbours.counted_hops() == hops).map_or(self.homeward, |it| it.place);
     }
 
     /// What is known of a station by the radio that heard it last.

@@ -14,6 +14,7 @@ mod census;
 mod egress;
 mod interface;
 mod interfaces;
+mod last_resort;
 mod limit;
 mod paced;
 mod shares;

@@ -62,3 +62,9 @@ pub(super) const MIN_COST_WHILE_COUNTING: Duration = seconds(2);
 
 /// Under an ordered cap a spell lasts about this long, so that the retries of any other traffic reach a rest.
 pub(super) const ORDERED_SPELL: Duration = millis(12);
+
+// Several radios.
+
+/// A way to shore by a slow radio counts as one hop more this often, until the other radios have a shorter one. Boats sail
+/// away from shore more slowly than that, and count each other up far more quickly once they are cut off.
+pub(super) const LAST_RESORT_STEP: Duration = seconds(60);

@@ -14,6 +14,7 @@ mod overtaking;
 mod owners;
 mod priority;
 mod reassembly;
+mod resends;
 mod sending;
 mod stripes;
 mod timers;
@@ -32,6 +33,7 @@ use self::{
     owners::Owners,
     priority::{Priority, WantedStream},
     reassembly::Reassembly,
+    resends::Resends,
     verifying::Verifying,
 };
 use crate::{
@@ -48,6 +50,7 @@ struct Stream {
     layout: Layout,
     /// All that a strategy may know of it.
     state: transfer::Stream,
+    resends: Resends,
 }
 
 /// Chunks to fetch.
@@ -291,7 +294,7 @@ impl Stream {
             want: BitSet::default(),
             can_wait: false,
         };
-        Self { release: release.clone(), part, layout, state }
+        Self { release: release.clone(), part, layout, state, resends: Resends::default() }
     }
 
     fn chunk(&self, number: u16) -> ChunkRef {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Radio, Rng, StreamId, Time};
+use driftnet_base::{BoatId, ChunkId, Radio, RadioNumber, Rng, StreamId, Time};
 use driftnet_release::{Symbol, Verified};
 use driftnet_transfer::{
     self as transfer, Air, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, Stripe, SymbolId,
@@ -72,7 +72,7 @@ impl Transfer {
         let spells = interface.spells();
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
-        let chunks = &TableView { table, stripes, now };
+        let chunks = &TableView { table, stripes, radio: interface.number, now };
         call(
             &mut **strategy,
             &mut transfer::Context {
@@ -90,7 +90,7 @@ impl Transfer {
                 counters,
             },
         );
-        air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
+        air.sent.into_iter().for_each(|chunk| table.note_sent(now, interface.number, chunk));
         if strategy.take_suspicion() {
             cx.prover.turn_wary(now);
         }
@@ -101,10 +101,24 @@ impl Transfer {
     }
 }
 
+impl ChunkTable {
+    /// Call for each symbol.
+    fn note_sent(&mut self, now: Time, radio: RadioNumber, chunk: ChunkId) {
+        if self.priority.one_at_a_time {
+            self.priority.sent(now, chunk.stream);
+        }
+        self.streams
+            .get_mut(&chunk.stream)
+            .into_iter()
+            .for_each(|it| it.resends.note(now, radio, chunk.number));
+    }
+}
+
 /// What a strategy may read of the table.
 struct TableView<'a> {
     table: &'a ChunkTable,
     stripes: &'a Stripes,
+    radio: RadioNumber,
     now: Time,
 }
 
@@ -137,6 +151,17 @@ impl transfer::Chunks for TableView<'_> {
         self.stripes.first
     }
 
+    fn resent(&self, id: StreamId) -> f64 {
+        self.table.streams.get(&id).map_or(0.0, |stream| stream.resends.copies(&stream.state.layout))
+    }
+
+    fn first_radio_sends_all(&self, id: StreamId) -> bool {
+        let stream = self.table.streams.get(&id).filter(|_| self.radio != RadioNumber::FIRST);
+        stream
+            .zip(self.stripes.first)
+            .is_some_and(|(it, first)| it.resends.first_sends_all(self.now, &first, &it.state))
+    }
+
     fn is_outpaced(&self) -> bool {
         self.stripes.is_outpaced()
     }
@@ -154,7 +179,7 @@ struct Sender<'a> {
     table: &'a ChunkTable,
     cache: &'a mut EncodeCache,
     vouching: &'a mut Vouching,
-    sent: Vec<StreamId>,
+    sent: Vec<ChunkId>,
 }
 
 impl Sender<'_> {
@@ -182,9 +207,7 @@ impl Air for Sender<'_> {
             self.egress.send(self.cx, Class::Control, to, std::slice::from_ref(voucher));
         }
         self.egress.send_symbol(self.cx, to, id.chunk, &symbol, id.is_floor);
-        if self.table.priority.one_at_a_time {
-            self.sent.push(id.chunk.stream);
-        }
+        self.sent.push(id.chunk);
         1 + u32::from(voucher.is_some())
     }
 

@@ -210,7 +210,7 @@ impl Node {
     pub fn handle_timeout(&mut self, now: Time) {
         self.cx.now = now;
         self.interfaces.iter_mut().for_each(|interface| interface.poll(&mut self.cx));
-        self.interfaces.count_hops();
+        self.interfaces.review(now);
         if now >= self.gossip.deadline() {
             let greetings = |cx: &Context, interface: &Interface| {
                 let greeting = self.transfers[interface.place].strategy.greeting(&interface.neighbours);

@@ -417,7 +417,7 @@ impl Reporter {
             state: draft.state,
             download_ms: self.progress.took_ms(),
             health: Health { watched_s: measurements.ran_s, measurements, ..draft.health.clone() },
-            hops: interface.neighbours.hops(),
+            hops: interface.neighbours.direct_hops(),
             position: cx.position(),
             neighbours: named_neighbours(cx, interface),
             radios: draft.radios.clone(),

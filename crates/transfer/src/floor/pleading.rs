@@ -97,6 +97,7 @@ impl Pleading {
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
+            let airtime = airtime.mul_f64(cx.patience());
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODEL_WAIT_FACTOR });
             let feeds = (airtime * AIRTIMES_PER_CHUNK).max(radio.stretched(timers::MIN_FED)) * slower;
             let first_wait = feeds + airtime * AIRTIMES_PER_HOP * hops.into();
@@ -223,5 +224,31 @@ impl NextPlea {
     fn new(cx: &mut Context) -> Self {
         let every = cx.limited().stretched(timers::PLEA_INTERVAL);
         Self { at: cx.between(every / 2, every * 3 / 2), is_in_a_slot: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::seconds;
+
+    use super::*;
+    use crate::tdma::testing::{BesideTheFirst, RADIO, World};
+
+    #[test]
+    fn a_quick_radio_starves_no_sooner_than_the_first_would() {
+        let starves_at = |bits_per_second| {
+            let (mut world, mut pleading) = (World::new(1), Pleading::default());
+            (world.radio.bits_per_second, world.delta.layout.usual.needed) = (bits_per_second, 760);
+            world.delta.want = BitSet::full(40);
+            let mut chunks = BesideTheFirst(world.delta.clone());
+            (0..1000).find(|&second| {
+                world.now = Time(0) + seconds(second);
+                chunks.0.want = ((second / 30).min(10) as u16..40).collect();
+                pleading.review(&mut Context { chunks: &chunks, ..world.cx() });
+                pleading.starved(world.now).next().is_some()
+            })
+        };
+        let [quick, first] = [11_000_000, RADIO.bits_per_second].map(|rate| starves_at(rate).unwrap());
+        assert!(first > 300 && quick.abs_diff(first) <= 1, "{quick} s and {first} s");
     }
 }

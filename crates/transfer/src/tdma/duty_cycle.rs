@@ -4,7 +4,7 @@
 
 use driftnet_base::BitSet;
 
-use super::{peer::Peer, plan::Part, utility::Utility};
+use super::{Config, peer::Peer, plan::Part, utility::Utility};
 
 /// This many repeats are always allowed. In a delta of a few chunks, one unlucky round is no reason for a limit.
 const MIN_REPEATS: f64 = 2.0;
@@ -14,6 +14,15 @@ const USUAL_FRAMES: f64 = 1.28;
 
 /// Once the limit holds, other winners may jam at most this share of a plan's utility, even if they are weaker.
 const TOLERATED: f64 = 0.1;
+
+/// The handicap grows to its full size over this many copies.
+const HANDICAP_RAMP: f64 = 0.2;
+
+/// The points that a boat bids less, once it has `resent` so many copies that another of its radios had sent. It still wins where
+/// no other boat can serve, since to stop it would cost a partly fitted fleet most of its gain.
+pub(super) fn handicap(config: &Config, resent: f64) -> i16 {
+    (config.resend_points * ((resent - config.free_resends) / HANDICAP_RAMP).clamp(0.0, 1.0)) as i16
+}
 
 #[derive(Default)]
 pub(super) struct DutyCycle {
@@ -68,6 +77,14 @@ mod tests {
     fn a_chunk_that_a_neighbour_missed_counts_before_it_is_repeated() {
         let all = 0..utility().layout.chunks;
         assert!(is_held_back(all.clone(), all.clone().step_by(2)) && !is_held_back(0..1, all));
+    }
+
+    #[test]
+    fn a_few_resent_chunks_are_free_and_the_handicap_for_many_is_bounded() {
+        assert_eq!(
+            [0.2, 0.401, 0.6, 9.0].map(|resent| handicap(&Config::default(), resent)),
+            [0, 50, 100, 100]
+        );
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Radio, StreamId, Time};
+use driftnet_base::{StreamId, Time};
 
 use crate::Context;
 
@@ -41,9 +41,7 @@ impl PaceCheck {
         let elapsed = cx.now - std::mem::replace(&mut self.reviewed_at, cx.now);
         let Some((stream, airtime)) = host else { return false };
         let Some(lacking) = cx.chunks.asked_for(stream).map(|chunks| chunks.len()) else { return false };
-        // The chunks may have to cross a strait that only the first radio spans, which may be slower.
-        let slower = |it: Radio| it.airtime(MAX_DATAGRAM).div_duration_f64(cx.radio.airtime(MAX_DATAGRAM));
-        let airtime = airtime.mul_f64(cx.chunks.first_radio().map_or(1.0, slower).max(1.0));
+        let airtime = airtime.mul_f64(cx.patience());
         let first_wait = FIRST_CHUNK + EACH_HOP * f64::from(cx.neighbours.hops());
         let credit = self.account.take().filter(|it| it.stream == stream).map_or(first_wait, |account| {
             let left = account.credit - elapsed.div_duration_f64(airtime);
@@ -57,13 +55,10 @@ impl PaceCheck {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::{BoatId, ChunkId, seconds};
+    use driftnet_base::{BoatId, MAX_DATAGRAM, seconds};
 
     use super::*;
-    use crate::{
-        Chunks, Stream,
-        tdma::testing::{RADIO, SCHEDULE, World},
-    };
+    use crate::tdma::testing::{BesideTheFirst, RADIO, SCHEDULE, World};
 
     /// The second at which a boat beside shore suspects a liar, if a chunk of one second's airtime comes so often.
     fn suspects_at(chunk_every: u64, is_in_schedule: impl Fn(u64) -> bool) -> Option<u64> {
@@ -80,35 +75,6 @@ mod tests {
     #[test]
     fn a_stall_and_a_slow_pace_are_suspect_and_the_usual_pace_is_not() {
         assert_eq!([100, 10, 5].map(|every| suspects_at(every, |_| true)), [Some(19), Some(38), None]);
-    }
-
-    /// The delta of a station whose first radio is the usual one.
-    struct BesideTheFirst(Stream);
-
-    impl Chunks for BesideTheFirst {
-        fn stream(&self, id: StreamId) -> Option<&Stream> {
-            self.0.stream(id)
-        }
-
-        fn wanted(&self) -> &[StreamId] {
-            self.0.wanted()
-        }
-
-        fn is_serving(&self) -> bool {
-            true
-        }
-
-        fn received(&self, _: ChunkId) -> u16 {
-            0
-        }
-
-        fn is_banned(&self, _: BoatId) -> bool {
-            false
-        }
-
-        fn first_radio(&self) -> Option<Radio> {
-            Some(RADIO)
-        }
     }
 
     #[test]

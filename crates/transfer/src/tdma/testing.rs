@@ -166,6 +166,35 @@ impl Chunks for Stream {
     }
 }
 
+/// The delta of a station whose first radio is the usual one.
+pub(crate) struct BesideTheFirst(pub Stream);
+
+impl Chunks for BesideTheFirst {
+    fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.0.stream(id)
+    }
+
+    fn wanted(&self) -> &[StreamId] {
+        self.0.wanted()
+    }
+
+    fn is_serving(&self) -> bool {
+        true
+    }
+
+    fn received(&self, _: ChunkId) -> u16 {
+        0
+    }
+
+    fn is_banned(&self, _: BoatId) -> bool {
+        false
+    }
+
+    fn first_radio(&self) -> Option<Radio> {
+        Some(RADIO)
+    }
+}
+
 /// Air that keeps the messages that it is given.
 #[derive(Default)]
 pub(crate) struct Sent(pub Vec<Payload>, pub SymbolAir);

@@ -3,7 +3,7 @@
 use driftnet_base::Time;
 
 use super::{Config, Params, timing::Timing};
-use crate::{Layout, Stream};
+use crate::{Context, Layout, Stream};
 
 /// The largest exponent in a weight. The largest deltas would overflow without it.
 const LARGEST_EXPONENT: f64 = 600.0;
@@ -18,6 +18,8 @@ const USUAL_CHUNKS: f64 = 42.0;
 const MAX_STEEPENING: f64 = 1.6;
 /// The least `lag` in a fleet with lone relays, where a boat that falls behind cannot catch up.
 const PHASE_LAG: f64 = 1.0;
+/// What one radio usually brings a boat.
+const CHUNKS_A_ROUND: f64 = 0.33;
 
 /// The terms on which needs are weighed in one round.
 pub(super) struct Utility {
@@ -30,6 +32,8 @@ pub(super) struct Utility {
     /// The chunks that this boat lacks, and those that it lacked when it joined the schedule.
     pub own_lack: f64,
     pub first_lack: f64,
+    /// What it would lack if it had no other radio. A neighbour may have none, and cannot be asked to keep up with more.
+    pub paced_lack: f64,
     /// For a guest: the chunks that this boat lacks of other deltas.
     pub own_queued: u16,
     /// Whether a far quicker radio feeds this boat, which then holds many more chunks than its listeners.
@@ -47,6 +51,7 @@ impl Utility {
             params,
             own_lack: lack,
             first_lack: lack,
+            paced_lack: lack,
             own_queued: 0,
             is_outpaced: false,
         }
@@ -57,10 +62,12 @@ impl Utility {
         Self::new(now, Config { lag: config.lag * steeper, ..config }, stream, params)
     }
 
-    pub fn begin_round(&mut self, now: Time, stream: &Stream, timing: &Timing) {
-        self.now = now;
+    pub fn begin_round(&mut self, cx: &Context, stream: &Stream, timing: &Timing) {
+        self.now = cx.now;
         self.params = timing.round.params;
         self.own_lack = stream.want.len() as f64;
+        let most_gained = cx.chunks.first_radio().map_or(f64::MAX, |_| CHUNKS_A_ROUND);
+        self.paced_lack = self.own_lack.max(self.paced_lack - most_gained);
     }
 
     /// The weight of a boat that lacks so many chunks.
@@ -84,7 +91,34 @@ impl Utility {
 
 #[cfg(test)]
 mod tests {
-    use crate::tdma::testing::{PARAMS, SYMBOLS, utility};
+    use super::*;
+    use crate::{
+        Chunks,
+        tdma::{
+            guard::ProgressCheck,
+            testing::{BesideTheFirst, PARAMS, SYMBOLS, World, joined, utility},
+        },
+    };
+
+    /// This boat gains two chunks in each of nine rounds, and the listener one in every third.
+    #[test]
+    fn a_listener_need_not_keep_up_with_what_other_radios_bring_this_boat() {
+        let is_slow = |has_other_radios: bool| {
+            let (mut world, mut check) = (World::new(1), ProgressCheck::default());
+            world.delta.want = (0..40).collect();
+            let mut delta = BesideTheFirst(world.delta.clone());
+            let timing = joined(&world.cx());
+            let mut utility = Utility::new(world.now, Config::default(), &delta.0, PARAMS);
+            for round in 0..9 {
+                [40 - round / 3; 2].into_iter().for_each(|lacks| check.hear(lacks, &utility));
+                delta.0.want = (2 * round as u16 + 2..40).collect();
+                let chunks: &dyn Chunks = if has_other_radios { &delta } else { &delta.0 };
+                utility.begin_round(&Context { chunks, ..world.cx() }, &delta.0, &timing);
+            }
+            check.is_slow(&utility)
+        };
+        assert_eq!([false, true].map(is_slow), [true, false]);
+    }
 
     #[test]
     fn a_whole_chunk_takes_a_round_and_a_top_up_keeps_much_of_the_margin() {

@@ -40,9 +40,9 @@ impl ProgressCheck {
         let (lacks, most_lacked) = (before.max(lacks) as f64, self.most_lacked());
         let gained = self.progress.hear(utility.now, lacks, rule(utility));
         if self.most_lacked() > most_lacked {
-            self.kept_up_at = utility.own_lack;
+            self.kept_up_at = utility.paced_lack;
         } else if gained > 0.0 {
-            self.kept_up_at = (self.kept_up_at - KEEPS_UP * gained).max(utility.own_lack);
+            self.kept_up_at = (self.kept_up_at - KEEPS_UP * gained).max(utility.paced_lack);
         }
     }
 
@@ -59,7 +59,7 @@ impl ProgressCheck {
         let Config { progress_check, slow_after_chunks, left_behind_chunks, .. } = utility.config;
         progress_check
             && (self.progress.wasted() > slow_after_chunks
-                || self.kept_up_at - utility.own_lack > left_behind_chunks)
+                || self.kept_up_at - utility.paced_lack > left_behind_chunks)
     }
 
     pub fn is_greedy(&self, utility: &Utility) -> bool {
@@ -116,8 +116,11 @@ mod tests {
     #[test]
     fn a_listener_that_is_left_far_behind_weighs_less_though_nothing_was_sent_to_it() {
         let is_slow = |its_lack, own_lack| {
-            let (mut check, lacking) =
-                (ProgressCheck::default(), |own_lack| Utility { own_lack, first_lack: 20.0, ..utility() });
+            let (mut check, lacking) = (ProgressCheck::default(), |paced_lack| Utility {
+                paced_lack,
+                first_lack: 20.0,
+                ..utility()
+            });
             [20, 20].into_iter().for_each(|lacks| check.hear(lacks, &lacking(20.0)));
             [its_lack; 2].into_iter().for_each(|lacks| check.hear(lacks, &lacking(own_lack)));
             check.is_slow(&lacking(own_lack))

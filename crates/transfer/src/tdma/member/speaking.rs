@@ -6,7 +6,7 @@ use super::{DUTY_WAIT_ROUNDS, IDLE_BUT_FOR_GUESTS, Member, STALLED_ROUNDS};
 use crate::tdma::{
     Beacon, Message,
     arrivals::Arrivals,
-    delegates,
+    delegates, duty_cycle,
     election::{Election, Situation},
     guard::Rumours,
     guests::{self, Guests},
@@ -36,11 +36,11 @@ const VOLUNTEER_ROUNDS: u8 = 2;
 /// The share of a delegate's beacons in step 0 that also say whom it hears and feeds.
 const INTRODUCTIONS: f64 = 0.5;
 /// The bonus for a sender that is being fed in this round. Chunks then move on at once, and relays fall into step.
-const RELAY_POINTS: u16 = 22;
+const RELAY_POINTS: i16 = 22;
 /// The bonus for a sender at the distance from shore that the round's [phase](crate::tdma::phase) favours.
-const PHASE_POINTS: u16 = 108;
+const PHASE_POINTS: i16 = 108;
 /// The bonus for a sender whose round it is by the [timetable](crate::tdma::timetable). It is as much as five chunks of lag.
-const TIMETABLE_POINTS: u16 = 192;
+const TIMETABLE_POINTS: i16 = 192;
 /// The phase favours a plan only if this share of its utility is for boats further from shore.
 const MIN_OUTWARD_SHARE: f64 = 0.25;
 /// Bytes that a beacon's frame leaves for its signature.
@@ -155,7 +155,8 @@ impl Member {
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAIT_ROUNDS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
-        let bonus = self.bonus(cx, topology);
+        let bonus =
+            self.bonus(cx, topology) - duty_cycle::handicap(&self.config, cx.chunks.resent(self.stream()));
         self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim, bonus });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
@@ -177,7 +178,7 @@ impl Member {
     }
 
     /// The points that keep relays in step: for passing a chunk on at once, and for being in phase.
-    fn bonus(&self, cx: &Context, topology: &Topology) -> u16 {
+    fn bonus(&self, cx: &Context, topology: &Topology) -> i16 {
         let for_relaying = if self.since.fed == 0 { RELAY_POINTS } else { 0 };
         if self.timetable.is_some() {
             return for_relaying + if self.is_timetabled_next(cx.id) { TIMETABLE_POINTS } else { 0 };
@@ -195,7 +196,11 @@ impl Member {
         if self.is_visitor() {
             return Plan::default();
         }
-        let have = self.slow_disk.allows(self.stream(), &self.prediction.have);
+        let mut have = self.slow_disk.allows(self.stream(), &self.prediction.have);
+        if cx.chunks.first_radio_sends_all(self.stream()) {
+            // The listeners will get the newest chunks from this boat anyway, so this radio only mends what they miss.
+            have = have.iter().take(have.len().saturating_sub(self.config.left_to_the_first)).collect();
+        }
         let host = Plan::new(&topology.peers, &have, self.timing.round.slots, &self.utility);
         let guest = self
             .guests
