@@ -28,6 +28,8 @@ have cost the bay 80 s with a third fitted.
 
 The last row adds a rule for a relay whose first radio sends three quarters of all that it gets. Its further radio then leaves out the
 three newest chunks, and so mends only what listeners have missed. I cannot explain why that made the bay 100 s quicker, and it may be luck.
+Once shore made [a timetable](670-a-timetable-from-shore.md), the short radio gave 837 s and 2.77 copies on the bay, and 842 s and 2.49 on the convoys. One radio
+took 836 and 840 s.
 
 **The limit is still broken at some lone relays.** A radio that loses 60% of its frames also still gives 2.2 copies, since each of
 its chunks costs 2.6. Promise 5 is about the mean over links at 20% loss, and the limit on the busiest link is our own.
