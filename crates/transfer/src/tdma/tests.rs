@@ -326,6 +326,18 @@ fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
 }
 
 #[test]
+fn under_a_cap_a_probe_sends_no_more_batches_once_another_station_is_sending() {
+    for (share, has_batches) in [(0.5, false), (1.0, true)] {
+        let mut boat = Boat::holder(Radio { share, ..RADIO });
+        boat.hear_ask(SCHEDULE.stream);
+        boat.tdma.handle(&mut boat.world.cx(), Input::Frame { from: BoatId(7), len: 1472, is_symbol: true });
+        let said = boat.probe(Some(6250));
+        assert_eq!(said.iter().any(|(_, it)| matches!(it, Message::TimeBatch { .. })), has_batches);
+        assert_eq!(boat.count("schedule", "started"), 1);
+    }
+}
+
+#[test]
 fn a_probe_slows_down_while_the_account_has_no_room_but_still_ends() {
     let takes = |room_at| {
         let mut boat = Boat::holder(Radio { share: 0.5, ..RADIO });
