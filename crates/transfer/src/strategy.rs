@@ -44,6 +44,11 @@ pub trait Strategy: Send {
         1
     }
 
+    /// The share of the time in which this boat's chunks can come, if it is fed by a schedule that is slower than its own would be.
+    fn slower_share(&self, _cx: &Context) -> Option<f64> {
+        None
+    }
+
     /// When the next of these spells would end, if senders nearby may be keeping to a common clock.
     fn spell_ends_at(&self, _now: Time, _spells: Spells) -> Option<Time> {
         None

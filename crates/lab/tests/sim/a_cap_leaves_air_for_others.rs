@@ -306,14 +306,25 @@ fn a_cap_holds_where_a_radio_senses_both_ends_of_a_ring() {
     }
 }
 
+/// With that cap on every station, the delivery takes about nine minutes.
+#[test]
+fn even_by_one_with_the_least_cap() {
+    assert_fed_within(&["shore", "boat2"], 0.2, 600.0);
+}
+
 /// 6 MB crosses two hops in about three minutes if all have a cap of 0.5. Here the `uncapped` stations lack it.
 fn assert_not_slowed_by(uncapped: &[&str]) {
+    assert_fed_within(uncapped, 0.5, 240.0);
+}
+
+fn assert_fed_within(uncapped: &[&str], share: f64, most_s: f64) {
     let is_slow = |seed| {
         let head =
-            format!("seed = {seed}\nwarm_up = '4m'\nlimit = '8m'\n[fleet]\npositions = ''\nmodel = '12MB'");
-        let text = format!("{head}\n[radio]\nshare = 0.5\nuncapped = {uncapped:?}\n{}", small_release("6MB"));
+            format!("seed = {seed}\nwarm_up = '4m'\nlimit = '15m'\n[fleet]\npositions = ''\nmodel = '12MB'");
+        let text =
+            format!("{head}\n[radio]\nshare = {share}\nuncapped = {uncapped:?}\n{}", small_release("6MB"));
         let scenario = Scenario::parse(&text, common::chart(&[[0.9, 0.0], [1.8, 0.0]])).unwrap();
-        sim::run(&scenario, Default::default()).unwrap().report.settled_s.is_none_or(|it| it > 240.0)
+        sim::run(&scenario, Default::default()).unwrap().report.settled_s.is_none_or(|it| it > most_s)
     };
     assert!(!any_fails(8, is_slow), "caps that differ held up a delivery");
 }

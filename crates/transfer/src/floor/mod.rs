@@ -134,7 +134,15 @@ impl<S: Strategy> Strategy for Floor<S> {
                 if !std::mem::replace(&mut self.was_wary, cx.is_wary) && cx.is_wary {
                     note!(cx, "wary", "");
                 }
-                self.pleading.review(cx);
+                let share = self.strategy.slower_share(cx).unwrap_or(cx.radio.share);
+                let radio = Radio { share, ..cx.radio };
+                self.pleading.review(&mut Context {
+                    radio,
+                    air: cx.air,
+                    rng: cx.rng,
+                    counters: cx.counters,
+                    ..*cx
+                });
                 self.wear
                     .watch(&Vec::from_iter(self.pleading.starved(cx.now).chain(self.pleaders.streams(cx))));
             }

@@ -1,6 +1,6 @@
 //! Whose word counts, where it steers more boats than its speaker.
 
-use driftnet_base::{BoatId, BoatMap, MAX_DATAGRAM, Radio, Recent, Time};
+use driftnet_base::{BoatId, BoatMap, Fraction, MAX_DATAGRAM, Radio, Recent, Time};
 
 use crate::tdma::{Beacon, Claim, Schedule, arrivals::SymbolRun, timers};
 
@@ -25,6 +25,9 @@ pub(in crate::tdma) struct Credibility {
     /// The latest description from each boat.
     descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
     last_complainer: Option<BoatId>,
+    /// A boat that has sent as fast as its own slower schedule allows, that schedule's duty, and until when that counts. A liar
+    /// could do as much, so it earns no more than a [visit](crate::tdma::visits).
+    slow_sender: Option<(BoatId, Fraction, Time)>,
 }
 
 impl Credibility {
@@ -44,12 +47,18 @@ impl Credibility {
         }
     }
 
-    /// If the run has just proven its sender, returns a beacon that repeats what the sender said of the schedule.
+    /// If the run has just proven its sender, or its slower schedule, returns a beacon that repeats what the sender said of that.
     pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &SymbolRun) -> Option<Beacon> {
-        let outruns = run.heard.is_multiple_of(SYMBOLS_PER_CHECK)
-            && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
-        let was_proven = outruns.then(|| self.is_proven(run.sender))?;
-        self.proven.insert(run.sender, now + radio.stretched(timers::PROOF_LIFETIME));
+        let pace = run.heard.is_multiple_of(SYMBOLS_PER_CHECK).then(|| run.pace())??;
+        let (was_proven, until) = (self.is_proven(run.sender), now + radio.stretched(timers::PROOF_LIFETIME));
+        if pace < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE) {
+            self.proven.insert(run.sender, until);
+        } else {
+            let duty = self.descriptions.iter().find(|it| it.0 == run.sender)?.1.params.duty;
+            let share = pace.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM)).recip();
+            (duty < radio.duty() && share > duty.get() * OUTRUN_SHARE).then_some(())?;
+            self.slow_sender = Some((run.sender, duty, until));
+        }
         (!was_proven).then_some(())?;
         let (_, schedule, offset) = self.descriptions.take(|it| it.0 == run.sender)?;
         let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
@@ -68,7 +77,9 @@ impl Credibility {
         if self.names_are_free {
             is_seconded && beacon.tag == schedule.tag()
         } else {
-            is_seconded || self.is_proven(from)
+            let is_slow_sender =
+                |(boat, duty, until)| (boat, duty) == (from, schedule.params.duty) && now < until;
+            is_seconded || self.is_proven(from) || self.slow_sender.is_some_and(is_slow_sender)
         }
     }
 
