@@ -22,7 +22,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) · [are those changed tests as strict?](364-are-the-third-changed-tests-as-strict.md) · [the cost on real daemons](390-what-the-fixes-cost-on-real-daemons.md) · [tests that assumed an order](391-tests-that-assumed-an-order.md) · [are the last changed tests as strict?](392-are-the-last-changed-tests-as-strict.md) · [what all the fixes cost](393-what-all-the-fixes-cost.md) · [the tests that changed after 0.3.0](510-are-the-changed-tests-as-strict.md) · [a steady CI, and the tests that it changed](551-a-steady-ci.md) |
 | **The cap, and links** | [one account, with a limit that varies](560-one-account-with-a-limit-that-varies.md) · [a short queue on links](561-a-short-queue-on-links.md) · [the cap's slow cases](562-the-caps-slow-cases.md) |
 | **The lab's air** | [degrees, and boats out of reach](500-degrees-and-boats-out-of-reach.md) · [other traffic](501-other-traffic-in-the-lab.md) · [against ns-3](502-other-traffic-against-ns-3.md) · [room for other traffic](570-room-for-other-traffic.md) · [what yielding got wrong](630-what-yielding-got-wrong.md) · [rounds for the worst link](631-rounds-for-the-worst-link.md) |
-| **Orders and the cap** | [an order about the air](650-an-order-about-the-air.md) |
+| **Orders and the cap** | [an order about the air](650-an-order-about-the-air.md) · [many probes, and a slow visit](651-many-probes-and-a-slow-visit.md) |
 
 ## Release 0.2.0
 

@@ -1,4 +1,4 @@
-# 20.32: caps that differ crippled a delivery (partly fixed)
+# 20.32: caps that differ crippled a delivery (fixed)
 
 **Found by** an independent check of the mesh and the boat.
 
@@ -14,5 +14,5 @@
 
 **The other way round.** A boat with no cap, whose only relays have one, now [visits their schedule too](../562-the-caps-slow-cases.md). The test is `a_boat_with_no_cap_is_fed_by_a_capped_relay`.
 
-**Still open.** Behind a relay with the least cap, such a boat still stalled on one seed of four.
+**Behind the least cap,** such a boat stalled on one seed of four, until it learnt to [wait at that schedule's pace](../651-many-probes-and-a-slow-visit.md). The test is `even_by_one_with_the_least_cap`.
 A station with no cap also fills the air of its capped neighbours, as it always did.

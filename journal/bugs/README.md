@@ -531,7 +531,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | Three failures under load have no explanation | open | [checks](../checks.md) |
 | 20. Stalls and the cap | The outside check fails some random runs, and no real radio has been tried | open | [checks](../checks.md) |
 | 20. Stalls and the cap | A small release falls behind a large one | partly fixed | [20.20](20.20-a-small-release-falls-behind-a-large-one.md) |
-| 20. Stalls and the cap | Caps that differ cripple a delivery | partly fixed | [20.32](20.32-caps-that-differ.md) |
+| 20. Stalls and the cap | Caps that differ cripple a delivery | fixed | [20.32](20.32-caps-that-differ.md) |
 | 20. Stalls and the cap | A lost list holds up a stage | fixed | [20.40](20.40-a-lost-list-holds-up-a-stage.md) |
 | 20. Stalls and the cap | The forecast takes a late start for a slow pace | fixed | [20.41](20.41-a-late-start-is-taken-for-a-slow-pace.md) |
 | 20. Stalls and the cap | Talk alone holds up a pull under a cap | fixed | [20.56](20.56-talk-alone-holds-up-a-pull.md) |
@@ -645,7 +645,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Reports take the radio with the fewest hops however slow it is, which delays a recall by a minute or two. Left: a long radio that loses most frames | partly fixed | [660](../660-a-further-radio-must-not-slow-a-delivery.md) |
 | 26. Found since 0.3.0 | A config release that breaks radio 1 passes its trial on radio 2, and cuts off a boat behind that has only radio 1 | fixed | [319](../319-a-trial-needs-a-control.md#several-radios) |
 | 26. Found since 0.3.0 | A config release changes a further radio's kind. Left: a radio that only an earlier release added | partly fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
-| 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101) | open | [601](../601-stripes.md) |
+| 26. Found since 0.3.0 | A capped first radio takes 0.313 of the air for 0.3, beside an uncapped second (swarm seed 700000101). Left: two dice of eight still reach 0.304 and 0.341 | partly fixed | [651](../651-many-probes-and-a-slow-visit.md) |
 | 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md) |
 | 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With 10,000 boats and 300 rollbacks, a rollback by the API fails beside 50 polling clients | fixed | [621](../621-a-shore-with-a-long-past.md) |
