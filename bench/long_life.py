@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a real shore that has many boats and many rollbacks behind it: idle, asked, and beside clients that poll."""
+"""Times a real shore with many boats and many past rollbacks: idle, asked, and beside clients that poll."""
 
 import argparse
 import http.client

@@ -75,8 +75,8 @@ class Heartbeats:
 class Departures:
     """The order in which a station's radio sends heartbeats.
 
-    Their arrivals cannot tell it. A veth queues each frame on the processor that sent it, and so reorders them when one
-    processor is busy, which no radio does.
+    Their arrivals cannot tell it. A veth queues each frame on the processor that sent it, and so reorders
+    them when one processor is busy, which no radio does.
     """
 
     def __init__(self, station: Station) -> None:

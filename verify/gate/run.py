@@ -18,7 +18,7 @@ PERIOD_S = 0.25
 # A station takes half a minute to call traffic steady.
 QUIET_S = 45
 NTP_BURST = 8
-# For this long after its start, a station yields to any three seconds of traffic, such as NTP and IPv6's first words together.
+# For this long after its start, a station yields to a few seconds of any traffic.
 YOUNG_S = 60
 
 

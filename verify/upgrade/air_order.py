@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Usage: air_order.py RELEASED_DRIFTNET NEW_DRIFTNET
 
-Shore pauses and caps deliveries to a line of three boats. The middle one runs the released program, which knows no such order.
+Shore pauses and caps deliveries to a line of three boats. The middle one runs the released program,
+which knows no such order.
 """
 
 import json

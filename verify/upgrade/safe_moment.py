@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Usage: safe_moment.py RELEASED_DRIFTNET NEW_DRIFTNET
 
-A boat with a `may_switch` command lies behind a relay that runs the released program, which knows no such command.
+A boat with a `may_switch` command lies behind a relay that runs the released program,
+which knows no such command.
 """
 
 import sys
