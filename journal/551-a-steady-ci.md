@@ -94,3 +94,15 @@ Someone who wrote none of these changes read them all, with the other tests that
 | The twelve tests in `known_bug` | A fix could regress unseen. | Unchanged. |
 | All daemon tests | In memory, a kill seldom lands inside a sync. | Unchanged. The package's test and the tests that fail each call still cover that. |
 | `holding_a_boat_that_is_ahead`, `receipts_wait_while_…` | Each lost one minor assertion. | Unchanged. |
+
+## Two tests that failed on another machine
+
+A run from a clean clone failed two tests that had passed here.
+
+| Test | Cause | Change |
+|---|---|---|
+| `and_its_shore_vouches_for_nothing_until_it_has_met_a_boat` | The boat heard a rollback just before the release that builds on it, and was stopped before it had that release's bytes. After its start it fetched the older delta again, and then held its reports back for a minute, as a boat does in a download. `publish` waits for half of that. Importing the two records in that order made it fail at once. | The product changed, and the test did not. On links, a download holds reports back only while symbols are heard, or before the first have come. |
+| `a_fleet_rides_out_faults_…` | Its faults waited for shore's first stage, which takes two to four seconds. In two of eight runs the stage, and not the download, set them off. A little later, the farthest boat has the release before it is frozen. We inferred this, and did not reproduce the failure. | The stage now comes after the kill, so the faults always strike in mid-download. Every assertion stays. The boat that is killed no longer knows of the stage by then. |
+
+Our first guess for the first was missing bytes alone, and larger models did not reproduce it. For the second we suspected the order of the rig's stamps, which is right.
+The daemon tests then passed twice in a row on eight shared cores.

@@ -96,7 +96,10 @@ of 0.3, beside an uncapped second radio on half the boats. Fleets of hundreds we
 **The one run failed, and did not confirm the simulator,** which takes 418 s. Of the 1,000 daemons, 23 exited at their start with "Resource temporarily unavailable". The machine
 allows 32,768 threads, and a few other small fleets were running, so that limit is the likely cause. The other 977 held the release after 644 s, with a median of 623 s for the simulator's 393.
 The processors were about 85% busy, but the emulated radio was only 2.3 ms late at the 99th percentile, so lateness does not explain it. The busiest pair carried 0.89 copies on the first radio
-and 0.65 on the second, where the simulator has 0.69 on each. That points to a second radio that started late or ran slowly. It has not been traced.
+and 0.65 on the second, where the simulator has 0.69 on each. That seemed to point to a second radio that started late or ran slowly.
+
+But the median daemon had waited 103 s for a core, and had used one for 13 s. With cores to spare, 60 daemons on the same kind of fleet took 160 s over 15 MB, for the
+simulator's 162, and each radio carried the same. So the daemons were probably starved.
 
 ## The designs that lost
 
