@@ -58,3 +58,14 @@ An ordered cap is on a release's bytes, by the short spells that yielding uses. 
 Spells were counted as a cap of their share, but no cap is under 0.2. So under a cap of 0.2 the forecast left yielding out. What goes beyond
 that now comes off the rate. A pause would also have passed for a slow pace, in this forecast and in the next three. So shore keeps the
 speed that a delivery has had over time, and restates each reading as if the present speed had held throughout.
+
+## Three late mends
+
+| What showed | Cause | Mend | Figures |
+|---|---|---|---|
+| Shore's neighbours heard of a pause after 28 s | The delivery drowned the first tellings, and Trickle then slowed. | The interval stays shortest for 20 s, or until a neighbour says the same. | The dozen, seed 1: 0.83 copies, now 0.52. Seeds 1 to 8: 0.51 to 0.53. |
+| After a pause of 40 minutes, a stage with a soak of 30 s drew more boats | Reports' slots grow with a stage's age, so the soak seems to end before it has filled one (from reading). | After a pause, inconclusive scores get three minutes, as with a long soak. | Seeds 1 to 12: 9 drew, now none. All still show "inconclusive" first. |
+| A cap of 20% for 20 s cost minutes | A schedule's age is counted in its present rounds, so the cap's rounds of 33 s made it too young to change. | Rounds that are 2.5 times too long change at any age. | One boat, 20 MB, seeds 1 to 3: 167 s lost, now 80. |
+
+Two long rounds still follow a short cap, since a change that has been announced is not taken back. Two guesses at the extra draw were wrong, and were
+taken out again: a second baseline, as after `may_switch`, and not asking for reports during the pause.

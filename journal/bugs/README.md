@@ -667,6 +667,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Where other traffic takes a tenth of the air everywhere, the worst link delivers half of its symbols, and carries up to 2.5 copies | open | [631](../631-rounds-for-the-worst-link.md#the-roofline-without-a-gate) |
 | 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
+| 26. Found since 0.3.0 | On a channel, a delivery stays slow for minutes after an ordered cap has ended. Left: two of the cap's long rounds, about a minute at 2 Mbps | partly fixed | [650](../650-an-order-about-the-air.md#three-late-mends) |
 | 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | fixed | [650](../650-an-order-about-the-air.md#the-forecast) |
 | 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md#fragments) |

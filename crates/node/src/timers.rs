@@ -73,6 +73,8 @@ pub const UNREADABLE_HOLD: Duration = seconds(600);
 /// The bounds of Trickle's interval. The longest is about how long a boat that has just come into range goes without the order.
 pub(crate) const MIN_ORDER_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const MAX_ORDER_INTERVAL: Duration = seconds(16);
+/// A station tells a new order at the shortest interval for this long, unless a neighbour tells it too.
+pub(crate) const ORDER_AWAITS_AN_ECHO: Duration = seconds(20);
 /// A station tells an edition for this long after it has heard it, even if that ends the order.
 pub(crate) const ORDER_IS_NEWS: Duration = seconds(60);
 /// While an order binds a station, it tells that at least this often, however many of its neighbours do.

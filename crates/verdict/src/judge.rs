@@ -175,7 +175,7 @@ impl<'a> Judge<'a, '_> {
                     Reason::Moment => return self.replace_the_waiting().unwrap_or(Verdict::Wait(reason)),
                     // A wait can turn low scores into a recall, but it never mends an unlucky baseline.
                     Reason::Inconclusive if !self.checkup.most_are_down() => {
-                        self.late_s() > self.scene.plan.soak_s.min(ANSWER_TIMEOUT_S)
+                        self.late_s() > self.wait_for_scores_s()
                     }
                     _ => is_overdue,
                 };
@@ -199,6 +199,13 @@ impl<'a> Judge<'a, '_> {
                 }
             }
         }
+    }
+
+    /// How long inconclusive scores are waited out. Reports' slots grow with a stage's age, so after a pause a short soak
+    /// may end before it has filled one.
+    fn wait_for_scores_s(&self) -> u32 {
+        let was_paused = self.scene.case.paused_until > self.scene.plan.signed_at;
+        if was_paused { ANSWER_TIMEOUT_S } else { self.scene.plan.soak_s.min(ANSWER_TIMEOUT_S) }
     }
 
     fn has_stalled(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A dozen boats, four hops deep, under orders that pause deliveries, cap them or give them all the air. Every run also
 //! passes the checker's rules for such orders.
 
-use driftnet_lab::history::Happening;
+use driftnet_lab::{history::Happening, scenario::Scenario};
 use driftnet_release::Allowance;
 use driftnet_shore::AuditAction;
 
@@ -92,13 +92,17 @@ fn a_boat_whose_model_is_corrupt_mends_it_in_a_pause() {
 
 #[test]
 fn a_paused_delivery_counts_against_no_release() {
+    (1..=4).for_each(passes_its_stages_after_a_pause);
+}
+
+fn passes_its_stages_after_a_pause(seed: u64) {
     let events = [
         order("at = '0s'", "'paused'", "1h"),
         publish("after = '30s'"),
         event("after = '0s'", "rollout", "version = 2\nstages = [25, 100]\nsoak = '30s'"),
         order("after = '40m'", "'usual'", "0s"),
     ];
-    let mut scenario = crate::simulated::scenario(RADIOS[1], &events, "running = 2");
+    let mut scenario = Scenario { seed, ..crate::simulated::scenario(RADIOS[1], &events, "running = 2") };
     scenario.limit.0 = 3_600_000_000;
     let outcome = driftnet_lab::sim::run(&scenario, Default::default()).unwrap();
     assert!(outcome.report.passed(), "{:#?}", outcome.report);
@@ -111,7 +115,7 @@ fn a_paused_delivery_counts_against_no_release() {
         AuditAction::Judged { finding, .. } if finding.alert => Some(format!("{finding:?}")),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(steps), ["25", "100"]);
+    assert_eq!(Vec::from_iter(steps), ["25", "100"], "seed {seed}");
 }
 
 #[test]
@@ -121,6 +125,19 @@ fn a_cap_slows_a_delivery_to_its_share() {
         let capped = seconds(radio, &[order("at = '0s'", "{ capped = 25 }", "1h"), publish("at = '30s'")]);
         assert!((2.2..7.0).contains(&(capped / usual)), "{radio}: {capped} for {usual}");
     }
+}
+
+#[test]
+fn a_delivery_regains_its_pace_after_a_cap() {
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '20MB'");
+    let cap = order("when = { version = 2, boats = 'boat1', hold = 0.08 }", "{ capped = 20 }", "20s");
+    let fleet = "[fleet]\npositions = ''\nmodel = '21MB'";
+    let [usual, capped] = [publish.clone(), publish + &cap].map(|events| {
+        let text = format!("warm_up = '20s'\nlimit = '20m'\n{fleet}\n[radio]\nkind = 'channel'\n{events}");
+        let scenario = Scenario::parse(&text, crate::common::chart(&[[0.7, 0.0]])).unwrap();
+        driftnet_lab::sim::run(&scenario, Default::default()).unwrap().report.releases[0].last_s.unwrap()
+    });
+    assert!(capped < usual + 120.0, "{capped} for {usual}");
 }
 
 #[test]

@@ -14,12 +14,15 @@ pub(crate) struct Telling {
     is_news_until: Time,
     /// A crowd cannot speak for this station to a boat that hears no other, and one that lacks the order does not say so.
     speak_anyway_at: Time,
+    /// A delivery leaves few gaps and may drown the first tellings, so they do not thin out before a neighbour says the same.
+    awaits_an_echo_until: Time,
 }
 
 impl Default for Telling {
     fn default() -> Self {
         let trickle = Trickle::new(timers::MIN_ORDER_INTERVAL, timers::MAX_ORDER_INTERVAL, REDUNDANCY);
-        Self { trickle, is_news_until: Time::default(), speak_anyway_at: Time::NEVER }
+        let (is_news_until, awaits_an_echo_until) = Default::default();
+        Self { trickle, is_news_until, speak_anyway_at: Time::NEVER, awaits_an_echo_until }
     }
 }
 
@@ -27,8 +30,12 @@ impl Telling {
     pub fn hear(&mut self, now: Time, rng: &mut Rng, heard: Heard) {
         match heard {
             Heard::False => return,
-            Heard::TheSame => return self.trickle.agree(),
+            Heard::TheSame => {
+                self.awaits_an_echo_until = now;
+                return self.trickle.agree();
+            }
             Heard::NewOrder => {
+                self.awaits_an_echo_until = now + timers::ORDER_AWAITS_AN_ECHO;
                 self.speak_anyway_at = now.between(rng, timers::MIN_ORDER_INTERVAL, timers::ORDER_IS_NEWS / 2)
             }
             Heard::NewEdition | Heard::Earlier => {}
@@ -44,6 +51,9 @@ impl Telling {
     /// Whether to tell the order now.
     pub fn poll(&mut self, now: Time, rng: &mut Rng, binds: bool) -> bool {
         let speaks = self.trickle.poll(now, rng) || now >= self.speak_anyway_at;
+        if now < self.awaits_an_echo_until {
+            self.trickle.disagree(now, rng);
+        }
         if speaks {
             self.speak_anyway_at =
                 now.between(rng, timers::LONGEST_ORDER_SILENCE / 2, timers::LONGEST_ORDER_SILENCE);

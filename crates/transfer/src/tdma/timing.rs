@@ -29,6 +29,9 @@ const LEASE_PARTS: u64 = 3;
 const FIRST_CHANGE: u64 = 3;
 /// A change is urgent if rounds must grow by this factor, since short rounds cost far more than long ones.
 const URGENT: f64 = 1.04;
+/// Rounds that are this many times too long were fitted to a cap that has ended. That change waits for nothing, since a
+/// schedule's age in such rounds stays low for minutes.
+const FAR_TOO_LONG: f64 = 2.5;
 /// After a larger leap of the clock than is harmless, a boat sends nothing for this many rounds. The leap may take a
 /// round for each hop, and must first reach the far side of every station that senses this one.
 const LEAP_SPREAD_ROUNDS: u8 = 4;
@@ -256,7 +259,8 @@ impl Timing {
         let air = |params: &Params| f64::from(params.frames) * f64::from(params.frame_time);
         let may_change = |new: &Params| {
             let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
-            self.schedule.next.is_none() && age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE }
+            let is_due = age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE };
+            self.schedule.next.is_none() && (is_due || air(new) * FAR_TOO_LONG < air(&self.schedule.params))
         };
         let change =
             coordinator.revise(&self.schedule.params, self.round.end_after(notice)).filter(may_change);
