@@ -665,6 +665,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | With an MTU under 1,500, the fragments of symbols pass for other traffic. Left: on a host that has real traffic too, fragments of lost symbols add to the load (from reading) | partly fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | Other traffic in frames of 1,400 bytes loses 12 to 14 points to a delivery, where frames of 200 lose 3 | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | Where other traffic takes a tenth of the air everywhere, the worst link delivers half of its symbols, and carries up to 2.5 copies | open | [631](../631-rounds-for-the-worst-link.md#the-roofline-without-a-gate) |
+| 26. Found since 0.3.0 | When a false schedule lapses, a boat with few chunks may start one just before shore does. Its boats then keep to it for 20 idle rounds, since it is older, and shore's neighbours are too busy receiving to hear of it | fixed |  |
 | 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | On a channel, a delivery stays slow for minutes after an ordered cap has ended. Left: two of the cap's long rounds, about a minute at 2 Mbps | partly fixed | [650](../650-an-order-about-the-air.md#three-late-mends) |
