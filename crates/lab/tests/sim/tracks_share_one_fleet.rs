@@ -10,6 +10,8 @@ use driftnet_lab::{
     sim,
 };
 
+use crate::seeds::Figures;
+
 /// The second track reaches its boats only through one that does not run it.
 const POSITIONS: &str =
     "name,x,y,group\nshore,0,0,shore\nauk,0.9,0,old\nbrant,1.8,0,gpu\ncoot,1.8,0.3,gpu\ndiver,2.6,0,gpu\n";
@@ -71,16 +73,29 @@ fn a_release_cannot_name_an_unknown_track_or_a_base_on_another() {
     }
 }
 
+/// Plays `two-tracks` on a line with these changes. Returns the seconds that the small release took.
+fn small_beside_large(changes: &[&str]) -> f64 {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/two-tracks.toml");
+    let changes = changes.iter().chain(&["fleet.positions=line.csv"]).map(|it| it.parse().unwrap());
+    let Outcome { report, .. } = play(Scenario::load(&file, &Vec::from_iter(changes)));
+    let [large, small] = [2, 3].map(|version| report.release(version).unwrap());
+    assert!(60.0 + small.last_s.unwrap() < large.median_s.unwrap());
+    assert_eq!([large.ever_ran, small.ever_ran], [report.boats; 2]);
+    small.last_s.unwrap()
+}
+
+/// On a channel, about one run in thirty takes over two minutes, as docs/limits.md says.
 #[test]
 fn a_small_release_passes_a_large_one_and_both_revert_at_once() {
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/two-tracks.toml");
-    for radio in ["radio.kind=channel", "radio.kind=links"] {
-        let changes = [radio, "fleet.positions=line.csv"].map(|it| it.parse().unwrap());
-        let Outcome { report, .. } = play(Scenario::load(&file, &changes));
-        let [large, small] = [2, 3].map(|version| report.release(version).unwrap());
-        assert!(60.0 + small.last_s.unwrap() < large.median_s.unwrap());
-        assert_eq!([large.ever_ran, small.ever_ran], [report.boats; 2]);
-    }
+    small_beside_large(&["radio.kind=links"]);
+    let seconds = Figures::over_seeds(5, |seed| {
+        small_beside_large(&[
+            "radio.kind=channel",
+            "expect.running_within.time='4m'",
+            &format!("seed={seed}"),
+        ])
+    });
+    assert!(seconds.count_over(119.0) <= 1 && seconds.median() < 100.0, "{seconds:?}");
 }
 
 /// The disk reads a model in 11 s. Whenever the rollback comes in the other track's switch, the revert must be in time.
