@@ -959,3 +959,17 @@ The machine's load was 70 to 350, and no relay's lateness was measured, so their
 
 Two runs under load, of 21 boats, three shores and two tracks with 100 s of faults, were checked against the promises. In each, 37 of the 38 checks found nothing. The other flagged last
 stages that lacked two boats, which looks like the holdback that the checker does not allow for. Two longer runs were cut short, and left no record.
+
+## The history, the safe moment and the order about the air
+
+Someone who wrote none of them tried these for 25 minutes, on one to five real boats, at a load of about 60.
+
+| Find | What became of it |
+|---|---|
+| A daemon that was frozen while `may_switch` ran switched 30 s after the window had closed. | Mended. A yes over five seconds old is asked for again. |
+| A boat whose `activate` could not be run counted as running no model, and switched without asking. | Mended. |
+| `history --version` left out a boat that had run the version while it was back on 0.3.0. | Mended. Shore's reports now bring the gap into the answer. |
+| On a channel, nothing moved for 40 s after an ordered cap had ended. | [Partly mended](650-an-order-about-the-air.md#three-late-mends), and only tried again in the simulator. |
+
+370 certain answers of the history were right, through kills, freezes, cuts and a restored folder. Waivers, a rollback during the asking, and a pause across restarts and restores held.
+Several shores, rotations, wrong clocks, an overflow, the dashboard, the lease on all the air, and the rule of two people were not tried.

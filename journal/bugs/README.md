@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 658, 500 are fixed, 73 are partly fixed, 45 are open, and 40 are limits that no station can avoid, or that break no promise.
+Of the 673, 523 are fixed, 76 are partly fixed, 33 are open, and 41 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -676,3 +676,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | fixed | [642](../642-frames-and-bytes-together.md) |
 | 26. Found since 0.3.0 | Gateways on a quick backhaul start rival schedules, and the part chunks that those leave slow the whole release | open | [671](../671-why-a-slow-backhaul-was-quicker.md) |
 | 26. Found since 0.3.0 | Beside even traffic with no gates, a narrow fleet turns wary, and a link can carry just over two copies | open | [670](../670-a-timetable-from-shore.md#in-the-simulator) |
+| 26. Found since 0.3.0 | When a fleet turns wary, a crowd can drown a lone relay's licence, and nobody serves the relay for over a minute | open | [663](../663-a-relays-licence-was-drowned.md) |
+| 26. Found since 0.3.0 | On a line, about one run in thirty keeps a small release behind a large one for over two minutes | open | [670](../670-a-timetable-from-shore.md#a-small-release-on-a-line) |
+| 26. Found since 0.3.0 | A shore that loses both of its places loses the rule of two people, with its tokens. The swarm's checker excuses that | limit | [691](../691-two-people.md) |
+| 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release, probably since a restored shore waits for `vouch`. Seed 500000099 settles late. Neither is traced | open |  |
+| 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
