@@ -17,15 +17,15 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 | `relayed` at 10% | 1,663; 95 | 3,144; 3.8 | 2,000; 5 | Seconds missed. At 2,016 s the loss was 17 |
 | With gates, `even` at 10% | | 1,681; 1.1 | 1,400; 2 | Seconds missed |
 | With gates, `relayed` at 10% | | 1,738; 2.7 | 1,200; 3 | Seconds missed |
-| Other traffic in frames of 1,400 bytes, on 100 boats: loss | 25 | 12 to 14 | 3 | Missed |
+| [Other traffic in frames of 1,400 bytes](630-what-yielding-got-wrong.md), on 100 boats: loss | 25 | 1.7 to 2.3 | 3 | Met, but such frames wait up to 130 ms for a hop, for 80 |
 | The breaches of the cap, 20.52 to 20.55 | | | None | [Partly met](560-one-account-with-a-limit-that-varies.md). Rollbacks in a crowd, and fleets with unset clocks, still break it |
 | [Other traffic's round trip on links](561-a-short-queue-on-links.md), in ms: one hop; in a fleet | 261; 289 | 54; 227 | Short | Met for one hop only |
-| A signed order that pauses or caps deliveries | | | | Not begun. The account's limit can already vary |
+| [A signed order](650-an-order-about-the-air.md) that pauses deliveries, caps them or gives them all the air | | | | Met on 100 simulated boats and a few real ones. After a cap, a channel takes a minute to regain its pace |
 | [Two radios](601-stripes.md), the same 30 fleets: mean; worst | | 474; 619 | 415; 600 | Missed. The design's bound is about 433 at nine hops. One fleet carried 2.04 copies |
 | Three radios, one fleet | | 416 | 310 | Missed |
-| Two radios and 150 boats: on `sea`; beside 10% on the first; one dies at the peak | | 619; 781; 583 to 694 | 900; 900; 850 | Met at that size, and not run on 1,000 |
-| A second radio of 11 Mbps on a third of the boats | | 726 | 600 | Missed, and it can be slower than one radio |
-| An old image of shore, a wrong clock or a copied folder gives no wrong answer | | | None | Partly met. `guard` and `recover` can still move a held boat, and [three mends leave a case each](bugs/README.md) |
+| [Two radios](662-where-the-seconds-go-on-several-radios.md), one run each on 1,000 boats: the air of `sea`, without its drift; 10% on the first; the first dies at the peak | | 673; 821; 652 | 900; 900; one radio's time | Met. The second radio's death was not played at this size |
+| [A second radio of 11 Mbps on a third of the boats](660-a-further-radio-must-not-slow-a-delivery.md), one fleet | | 682 | 600 | Missed. No run with a further radio was clearly slower than on one, but a pair of boats can carry 2.8 copies |
+| An old image of shore, a wrong clock or a copied folder gives no wrong answer | | | None | Partly met. [A frozen shore](530-which-of-two-holds-came-first.md), and [a clone's heir on 0.3.0](520-heirs-holds-and-spreading-doubts.md), leave a case each |
 | The same for `health`, `publish` and the dashboard | | | None | The reported ones are mended, but for parts that are printed exactly as a log is |
 | [Wrong verdicts](521-the-boats-around-a-fall.md) in 2,000 releases to 900 boats with a past, from 267 fresh ones | 34 | 22 | 5 | Missed |
 | Of those releases, the ones that need a person | 43 | 26 to 50 | 20 | Missed. The two figures are two small samples |
@@ -33,7 +33,12 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 | Fleets on 0.3.0 and 0.2.0 take this program at sea | | | | Met on three real daemons, in CI |
 | [The main job on 1,000 real daemons](601-stripes.md#on-real-daemons), with two radios | | 644 | Within 5% of 418 | Missed, and 23 daemons did not start. One radio, and other traffic, have not been run at this size |
 | Crates whose modules form a circle | | 6 | 0 | Missed. The program and shore have none now, and the detector's decisions are still among threads and files |
-| `.ci/run` on 32 cores, in minutes | | About 22 | 15 | Missed. The simulations alone take about 20,000 core-seconds |
+| `.ci/run` on 32 cores, in minutes | | About 24 | 15 | Missed. The simulations take most of it |
+| [A shore with 10,000 boats and 300 rollbacks](621-a-shore-with-a-long-past.md): seconds for `status`; idle share of a core; seconds for a rollback beside 50 clients | | 0.43; 5%; 1.3 to 1.6 | 1; 10%; no wait | Met in one run, in which one boat reports. With no clients a rollback takes 0.8 to 1.1 s |
+| Reboots, slow frames, harsh air, gateways, backlogs under a cap, and links | | | | Missed as before. [The gateways' case is explained](671-why-a-slow-backhaul-was-quicker.md), and [caps that differ are mended](651-many-probes-and-a-slow-visit.md) |
+| [A year of 900 boats' history](680-the-history.md), in seconds for a question | | 0.01 to 0.95 | 1 | Met narrowly, on made-up data. What the entries add to a delivery was not measured by itself |
+| [A safe moment](690-a-safe-moment.md), and [two people](691-two-people.md) | | | | Built. Only the first has had an independent check, of 25 minutes |
+| A release knows its hardware; pairs | | | | Not begun |
 
 ## The main job on a channel
 
