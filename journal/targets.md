@@ -10,19 +10,19 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 
 | What | 0.3.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| The main job on a silent channel, mean of 30 fresh fleets (seeds 78001 to 78003) | 870 | 858 | No slower | Met, and the difference is within chance. Six take over 900 s, for nine, and the worst takes 1,199, for 1,216 |
-| [Beside other traffic](570-room-for-other-traffic.md#ten-fresh-fleets), `even` at 5% on ten fresh fleets: mean seconds; worst loss | 1,777; 29 | 1,926; 3.1 | 1,600; 3 | Missed. Nine of the ten keep the limit on loss |
-| The same with gates | | 1,155; 3.6 | 1,100; 2 | Missed. Five of the ten break a limit on control's loss or wait |
-| `even` at 10%. This row and the next three are one run each on the archipelago, with the share set by hand | Over 7,200; 42 | 2,723; 2.9 | 2,400; 5 | Seconds missed, and one boat lost 12 points, for 10 |
-| `relayed` at 10% | 1,663; 95 | 3,144; 3.8 | 2,000; 5 | Seconds missed. At 2,016 s the loss was 17 |
-| With gates, `even` at 10% | | 1,681; 1.1 | 1,400; 2 | Seconds missed |
-| With gates, `relayed` at 10% | | 1,738; 2.7 | 1,200; 3 | Seconds missed |
+| [The main job on a silent channel](672-the-main-job-with-the-timetable.md), mean of 30 fresh fleets (seeds 79001 to 79003) | 834 | 818 | No slower | Met. Two take over 900 s, for three, and the worst takes 945, for 944. [Some outposts](670-a-timetable-from-shore.md#what-is-left) of other seeds still take over 1,100 |
+| [Beside other traffic](672-the-main-job-with-the-timetable.md#beside-other-traffic), `even` at 5% on ten fresh fleets: mean seconds; worst loss | 1,777; 29, on other seeds | 1,881; 2.7 | 1,600; 3 | Seconds missed. All ten keep the limit on loss |
+| The same with gates | | 1,147; 3.3 | 1,100; 2 | Missed. Two of the ten break the limit on loss |
+| `even` at 10%. This row and the next three are four of those fleets, and the figures for 0.3.0 are from the archipelago | Over 7,200; 42 | 3,114; 18.8 | 2,400; 5 | Missed. One breaks the limit on loss, and all carry over two copies |
+| `relayed` at 10% | 1,663; 95 | 3,559; 12.8 | 2,000; 5 | Missed. Three break the limit on loss |
+| With gates, `even` at 10% | | 1,573; 3.8 | 1,400; 2 | Missed. One breaks the limit on loss |
+| With gates, `relayed` at 10% | | 1,703; 2.8 | 1,200; 3 | Seconds missed |
 | [Other traffic in frames of 1,400 bytes](630-what-yielding-got-wrong.md), on 100 boats: loss | 25 | 1.7 to 2.3 | 3 | Met, but such frames wait up to 130 ms for a hop, for 80 |
 | The breaches of the cap, 20.52 to 20.55 | | | None | [Partly met](560-one-account-with-a-limit-that-varies.md). Rollbacks in a crowd, and fleets with unset clocks, still break it |
 | [Other traffic's round trip on links](561-a-short-queue-on-links.md), in ms: one hop; in a fleet | 261; 289 | 54; 227 | Short | Met for one hop only |
 | [A signed order](650-an-order-about-the-air.md) that pauses deliveries, caps them or gives them all the air | | | | Met on 100 simulated boats and a few real ones. After a cap, a channel takes a minute to regain its pace |
-| [Two radios](601-stripes.md), the same 30 fleets: mean; worst | | 474; 619 | 415; 600 | Missed. The design's bound is about 433 at nine hops. One fleet carried 2.04 copies |
-| Three radios, one fleet | | 416 | 310 | Missed |
+| [Two radios](601-stripes.md), the same 30 fleets: mean; worst | | 446; 502 | 415; 600 | The mean is missed, and the design's bound is about 433 at nine hops. No link carried over 1.66 copies |
+| Three radios, mean of four fleets | | 331 | 310 | Missed |
 | [Two radios](662-where-the-seconds-go-on-several-radios.md), one run each on 1,000 boats: the air of `sea`, without its drift; 10% on the first; the first dies at the peak | | 673; 821; 652 | 900; 900; one radio's time | Met. The second radio's death was not played at this size |
 | [A second radio of 11 Mbps on a third of the boats](660-a-further-radio-must-not-slow-a-delivery.md), one fleet | | 682 | 600 | Missed. No run with a further radio was clearly slower than on one, but a pair of boats can carry 2.8 copies |
 | An old image of shore, a wrong clock or a copied folder gives no wrong answer | | | None | Partly met. [A frozen shore](530-which-of-two-holds-came-first.md), and [a clone's heir on 0.3.0](520-heirs-holds-and-spreading-doubts.md), leave a case each |

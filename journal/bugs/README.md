@@ -681,3 +681,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A shore that loses both of its places loses the rule of two people, with its tokens. The swarm's checker excuses that | limit | [691](../691-two-people.md) |
 | 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release, probably since a restored shore waits for `vouch`. Seed 500000099 settles late. Neither is traced | open |  |
 | 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
+| 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | open | [672](../672-the-main-job-with-the-timetable.md#beside-other-traffic) |
