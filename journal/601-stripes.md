@@ -99,7 +99,14 @@ The processors were about 85% busy, but the emulated radio was only 2.3 ms late 
 and 0.65 on the second, where the simulator has 0.69 on each. That seemed to point to a second radio that started late or ran slowly.
 
 But the median daemon had waited 103 s for a core, and had used one for 13 s. With cores to spare, 60 daemons on the same kind of fleet took 160 s over 15 MB, for the
-simulator's 162, and each radio carried the same. So the daemons were probably starved.
+simulator's 162, and each radio carried the same. So we guessed that the other fleets had starved the daemons.
+
+**A second run, alone on the machine, showed that guess to be wrong.** On acfffc55 all 1,000 daemons started, no promise was broken, and the radio was 2.3 ms late at the 99th percentile.
+The last boat held the release after 625 s, with a median of 598 s, and the simulator still takes 418. The busiest pair carried 0.70 and 0.79 copies. The median daemon again waited
+115 s for a core, although a quarter of the processors' time was idle near the end. Three boats had each counted about 190 rounds on their two radios together, which needs only 126 for 42 chunks.
+
+We have not found the cause. The daemons all wake for the same frames, so 32 cores may still be too few for 2,000 radios. Or a real host may have a fault that shows only in a large fleet.
+The same fleet on several machines would tell those apart.
 
 ## The designs that lost
 

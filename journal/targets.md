@@ -31,7 +31,7 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 | Of those releases, the ones that need a person | 43 | 26 to 50 | 20 | Missed. The two figures are two small samples |
 | No size of fleet is judged worse | | | | Met for wrong verdicts. Three boats need a person 140 times, for 111 |
 | Fleets on 0.3.0 and 0.2.0 take this program at sea | | | | Met on three real daemons, in CI |
-| [The main job on 1,000 real daemons](601-stripes.md#on-real-daemons), with two radios | | 644 | Within 5% of 418 | Missed, and 23 daemons did not start. One radio, and other traffic, have not been run at this size |
+| [The main job on 1,000 real daemons](601-stripes.md#on-real-daemons), with two radios | | 625 | Within 5% of 418 | Missed, for a cause that is not found. Sixty daemons match the simulator. One radio, and other traffic, have not been run at this size |
 | Crates whose modules form a circle | | 6 | 0 | Missed. The program and shore have none now, and the detector's decisions are still among threads and files |
 | `.ci/run` on 32 cores, in minutes | | About 24 | 15 | Missed. The simulations take most of it |
 | [A shore with 10,000 boats and 300 rollbacks](621-a-shore-with-a-long-past.md): seconds for `status`; idle share of a core; seconds for a rollback beside 50 clients | | 0.43; 5%; 1.3 to 1.6 | 1; 10%; no wait | Met in one run, in which one boat reports. With no clients a rollback takes 0.8 to 1.1 s |
