@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 674, 523 are fixed, 76 are partly fixed, 34 are open, and 41 are limits that no station can avoid, or that break no promise.
+Of the 675, 523 are fixed, 76 are partly fixed, 35 are open, and 41 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -682,3 +682,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release, probably since a restored shore waits for `vouch`. Seed 500000099 settles late. Neither is traced | open |  |
 | 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
 | 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | open | [672](../672-the-main-job-with-the-timetable.md#beside-other-traffic) |
+| 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine, not traced) | open |  |
