@@ -682,4 +682,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release, probably since a restored shore waits for `vouch`. Seed 500000099 settles late. Neither is traced | open |  |
 | 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
 | 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | open | [672](../672-the-main-job-with-the-timetable.md#beside-other-traffic) |
-| 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine, not traced) | open |  |
+| 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine; on an idle one, six boats tried it in that time) | open |  |
