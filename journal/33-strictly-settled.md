@@ -1,7 +1,7 @@
 # Settled, strictly
 
 **The problem.** Five of the first 10,000 seeds were open, one of them a broken promise 3. And the lab's "settled" was weaker than
-[the contract's](../docs/scenarios.md): it let a boat off if no *neighbour* had built its model. Now a release can reach a boat if any station of its
+[the contract's](../docs/internals/scenarios.md): it let a boat off if no *neighbour* had built its model. Now a release can reach a boat if any station of its
 island has the model on its disk, or they have its delta and can get its base. Running the newest release no longer stands for holding its delta.
 
 Each of the five was traced at the commit where it failed. Three no longer failed on the newest code, by luck: both causes were still

@@ -35,7 +35,7 @@ harbour of 1,000 boats, no boat had heard of the revocation when the old code's 
 
 True pieces were not enough. We set a liar beside two boats, with 13 kinds of lie in 156 cases. On the old code the record had not crossed after 300 s in 39
 of them: the liar feigned agreement, repeated wants so that the boat never made its own, filled its places with made-up tags, or made up a crowd. In six more
-it made a boat spend half the air on replies. [wire.md](../docs/wire.md#what-a-lie-in-gossip-can-do) has the bound for each field. Now the median is 2 s and
+it made a boat spend half the air on replies. [wire.md](../docs/internals/wire.md#what-a-lie-in-gossip-can-do) has the bound for each field. Now the median is 2 s and
 the worst 124 s, replies take a quarter of the air, and two minutes after the last lie a record crosses within 4 s. Under a cap of 0.2 the worst is 545 s.
 
 The slowest cases are feigned agreement under made-up names, where only reminders get through. What we got wrong on the way:

@@ -25,7 +25,7 @@ on **four seeds, not the ten that we meant to run** (mean seconds; `links` was r
 | Before | 127.6 | 160.2 | 683 | 853 | 873 | 854 |
 | After | 127.2 | 161.8 | 648 | 849 | 872 | 854 |
 
-A reader who had not seen the code explained the election from [the two pages](../docs/transfer.md) and the source, and added a strategy that floods blindly. It took one
+A reader who had not seen the code explained the election from [the two pages](../docs/internals/transfer.md) and the source, and added a strategy that floods blindly. It took one
 new file and two lines, and delivered at the first try.
 
 ## What failed

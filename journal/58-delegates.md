@@ -9,7 +9,7 @@
 2. Give each boat an estimate of the contention, and let it back off. Hidden senders hide the load from the boats that cause it, and every boat still needs a list of 900.
 3. **Let only a fixed number take part**, as Span does for routing. The talk, the lists and the work of an election are then the same in any crowd.
 
-We built the third. [docs/transfer.md](../docs/transfer.md#who-takes-part) has its three rules. With 12 MB, on one seed each:
+We built the third. [docs/transfer.md](../docs/internals/transfer.md#who-takes-part) has its three rules. With 12 MB, on one seed each:
 
 | Seconds | Marina | Outposts | Waterways | Crowd of 100 | Crowd of 900 |
 |---|---|---|---|---|---|

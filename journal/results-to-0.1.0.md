@@ -159,7 +159,7 @@ Six of those sixteen were bold for two now, and one took 1,747 s. Without that o
 With 500 ms of latency, fades of 10 s and a sense of 2 all at once, 45 MB took 2,148 s on average over six fresh fleets of 200, and plain pull 2,184. **Pull won on two:** outposts, by 2,224 s to 2,840, and a marina,
 by 2,308 to 2,557. [The journal](71-elections-in-fades-and-wide-sense.md#what-is-left) says why. A tenth more of each has not been measured.
 
-With [the floor](../docs/transfer.md#the-floor), `kestrel-channel` takes 819 s and `kestrel-links` 343 s, on one seed each. Ten drawn fleets of 200 average 839 s with it, and 840 s without.
+With [the floor](../docs/internals/transfer.md#the-floor), `kestrel-channel` takes 819 s and `kestrel-links` 343 s, on one seed each. Ten drawn fleets of 200 average 839 s with it, and 840 s without.
 
 On `links`, `kestrel-links` took 340 s (one seed), and 336 s on another since the change below. 9 MB to 100 boats took 86 to 88 s, both before the transfer was reshaped and after.
 

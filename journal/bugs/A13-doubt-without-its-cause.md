@@ -33,7 +33,7 @@ A liar with no key gains nothing by repeats. A thief with a retired key did gain
 
 **Still seen.** A boat went ahead if it needed an older rollback than the newest four, from a crowd, a schedule, or a few that agree and had since had a complete rollout. So did one that lost the few hellos with rollbacks.
 
-**Fourth fix.** The rollout key signs a [summary](../../docs/wire.md#records): the rolled-back versions, in runs, under one signature. Shore does so after each rollback, and so does `driftnet rollback`, wherever it is given.
+**Fourth fix.** The rollout key signs a [summary](../../docs/internals/wire.md#records): the rolled-back versions, in runs, under one signature. Shore does so after each rollback, and so does `driftnet rollback`, wherever it is given.
 Every station keeps the latest in its log, and puts it in every regular hello. A boat does not move forward to a version that it names, and gives up such a move.
 So the hello that raises a doubt also brings the proof, and no wait has grown. A captured boat cannot sign one, and a replay is an earlier edition.
 

@@ -5,7 +5,7 @@
 **Cause.** Every strategy steers by what neighbours say. By default the liar claimed every round under made-up names. With signed talk, a few false symbols in a round wiped out its strikes, or a second liar excused it as a witness.
 Under pull, asks under made-up names kept the provider on one chunk for ever.
 
-**Fix.** [The floor](../../docs/transfer.md#the-floor): a starved boat pleads, and holders take turns to send it whole chunks in a fixed share of the air.
+**Fix.** [The floor](../../docs/internals/transfer.md#the-floor): a starved boat pleads, and holders take turns to send it whole chunks in a fixed share of the air.
 
 **Tests.** `no_liar_stops_a_release.rs`, with the four first cases unchanged, and `none_of_the_best_attacks_stops_a_release_on_the_default_config`.
 

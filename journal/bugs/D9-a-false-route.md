@@ -11,7 +11,7 @@ Honest boats on the way to the liar broke promises too, and then looked no bette
 
 **Cost.** No format changed. After a fade has broken an honest boat's promise, its neighbours prefer other routes for a quarter of an hour.
 
-**Under changing names** a liar was never given up, since a new name had broken no promise. Route adverts now have a [proof](../../docs/wire.md#proofs): their sender's signature, with a serial number against replays.
+**Under changing names** a liar was never given up, since a new name had broken no promise. Route adverts now have a [proof](../../docs/internals/wire.md#proofs): their sender's signature, with a serial number against replays.
 The tests are `nor_does_one_that_keeps_changing_its_name` and `nor_one_that_speaks_in_its_neighbours_names`. It costs a new message, of about 190 bytes in each such frame, and two signature checks. There are none without a search.
 
 **A neighbour that claimed every model** was left only after 200 s. The three minutes are for fades, and a next hop that is heard to say that it has the model is in none, so two are now enough.

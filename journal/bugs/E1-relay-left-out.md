@@ -18,6 +18,6 @@ Two crowds that touch at a single pair of boats, neither of them a delegate, are
 **An independent check** broke it. A gap counted as bridged by any delegate that *lists* both sides, whether or not it can pass a chunk on (`has_a_gap`).
 With a second boat with a full disk beside the sound relay, 20 MB took 680 to 1,089 s on 4 seeds of 8, for 390. A liar there that lists everybody did the same on both seeds tried.
 
-**The second fix.** A boat also steps in, by the same lot, for neighbours that [plead](../../docs/transfer.md#the-floor) for chunks which it holds, and stays while it wins rounds. That needs no list to be true.
+**The second fix.** A boat also steps in, by the same lot, for neighbours that [plead](../../docs/internals/transfer.md#the-floor) for chunks which it holds, and stays while it wins rounds. That needs no list to be true.
 The lot begins anew with each boat that steps in, so a liar's pleas draw only a few. If all else fails, the floor itself feeds the crowd.
 `behind_a_bridge_whose_disk_is_full_too` and `behind_a_liar_that_seems_to_be_a_bridge` hold on their 24 seeds. [E11](E11-a-slow-marina.md)'s siblings mend the first too.

@@ -21,7 +21,7 @@ The threat model gives about two minutes, or nine under that cap. A rolled-back 
 **Why no pacing can do both.** A liar can say exactly what 30 boats would, each away since another rollback, and make up the crowd, and replay that crowd's answers. So a boat that serves those 30 in time does as much for the liar,
 and so does each boat of a true crowd. Coding the rollbacks together does not help, since the boat that is furthest behind lacks them all.
 
-An independent check worked out a form with no challenge: every short reminder has a [proof](../../docs/wire.md#proofs), and in a large crowd each signer's rollbacks take turns in two places. By reckoning, the liar would then draw 9% of the air,
+An independent check worked out a form with no challenge: every short reminder has a [proof](../../docs/internals/wire.md#proofs), and in a large crowd each signer's rollbacks take turns in two places. By reckoning, the liar would then draw 9% of the air,
 but every difference would cost 6.5% for 3.6, and proofs would have to travel under the founding key.
 
 **Tried again.** That form was built: a proof on every `Installed`, and among over 100 neighbours one place for each signer and one for all who do not sign. It does not bring D2 back. In a story like the one above, the worst of twelve seeds

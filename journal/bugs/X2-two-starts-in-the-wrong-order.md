@@ -38,7 +38,7 @@ If it keeps A, it does not follow the restart in the first.
 
 ## The fifth: a question
 
-**Fix.** Shore keeps A, and asks for something fresh. Without the rollout key it signs a [question](../../docs/wire.md#reports) with its station key, which every station passes on. It names each boat whose row is not proved, even one
+**Fix.** Shore keeps A, and asks for something fresh. Without the rollout key it signs a [question](../../docs/internals/wire.md#reports) with its station key, which every station passes on. It names each boat whose row is not proved, even one
 that shore has heard only once. The boat answers with one more report, which names the question where it would name a list. That dates a start as a list does, so one rule now serves every shore, and the guesses are gone.
 
 Such a shore had two more faults, which were found by reading. If a rotation took its key while it ran, it ignored for good each boat that restarted, since that could name no list. And it never believed that a stopped detector ran again.

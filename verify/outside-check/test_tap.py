@@ -1,4 +1,4 @@
-"""The tap reads every kind of frame that docs/wire.md lists."""
+"""The tap reads every kind of frame that docs/internals/wire.md lists."""
 
 import tempfile
 import unittest

@@ -1,4 +1,4 @@
-"""As much of docs/wire.md as it takes to listen in, and to speak as a captured boat."""
+"""As much of docs/internals/wire.md as it takes to listen in, and to speak as a captured boat."""
 
 from functools import cached_property
 

@@ -21,7 +21,7 @@ const SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct ScenarioArgs {
-    /// The scenario: a TOML file, as docs/scenarios.md describes
+    /// The scenario: a TOML file, as docs/internals/scenarios.md describes
     file: PathBuf,
     /// Use this seed instead of the scenario's
     #[arg(long, value_name = "N")]

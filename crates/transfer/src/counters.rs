@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 pub type Counters = BTreeMap<(&'static str, &'static str), u64>;
 
 /// `note!(cx, "event", reason, field = value, …)` adds one to that counter, and emits a `tracing` event with the
-/// target `transfer`. docs/transfer.md lists the events.
+/// target `transfer`. docs/internals/transfer.md lists the events.
 macro_rules! note {
     ($cx:expr, $event:literal, $reason:expr $(, $field:ident = $value:expr)*) => {{
         let reason: &'static str = $reason;

@@ -78,7 +78,7 @@ fn crosses_by(statement: &Bytes) -> bool {
     own.zip(other).is_some_and(|(own, other)| own.crossing_to(&other, &[]).is_some())
 }
 
-/// As docs/wire.md says, with the key that the first byte calls for.
+/// As docs/internals/wire.md says, with the key that the first byte calls for.
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3 | 41) => 2,

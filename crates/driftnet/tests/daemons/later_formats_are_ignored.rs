@@ -1,4 +1,4 @@
-//! A neighbour that runs a later Driftnet. Its frames and records are made here from docs/wire.md alone.
+//! A neighbour that runs a later Driftnet. Its frames and records are made here from docs/internals/wire.md alone.
 
 use std::{fs, net::UdpSocket};
 

@@ -1,4 +1,4 @@
-//! The radio of `docs/scenarios.md`, as a state machine with no clock and no I/O. The simulator and the
+//! The radio of `docs/internals/scenarios.md`, as a state machine with no clock and no I/O. The simulator and the
 //! rig both drive it, and the same calls with the same seed give the same arrivals.
 
 mod air;

@@ -1,4 +1,4 @@
-//! A scenario: a fleet, a radio, and what happens to them. `docs/scenarios.md` is the contract.
+//! A scenario: a fleet, a radio, and what happens to them. `docs/internals/scenarios.md` is the contract.
 
 mod chart;
 mod event;

@@ -1,4 +1,4 @@
-//! The scenario keys for weather and health do what `docs/scenarios.md` says.
+//! The scenario keys for weather and health do what `docs/internals/scenarios.md` says.
 
 use driftnet_lab::{
     history::Happening,

@@ -60,7 +60,8 @@ pub struct Status {
     /// The order about the air, while one binds the station.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub air_order: Option<AirOrderStatus>,
-    /// How often the transfers of all radios have noted each event, as `event` or `event.reason`. See docs/transfer.md.
+    /// How often the transfers of all radios have noted each event, as `event` or `event.reason`.
+    /// See docs/internals/transfer.md.
     pub transfer: BTreeMap<String, u64>,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,

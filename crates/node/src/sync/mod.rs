@@ -5,7 +5,8 @@
 //! cannot wait for any of that, so [`rollbacks`] sends them as well. On links a new manifest spreads in a [`swarm`].
 //!
 //! Only a piece can be verified. Every other message is a mere claim, under any name, so what it can make a boat spend
-//! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
+//! or wait is bounded, and no claim is the only way for a record to get through.
+//! docs/internals/wire.md goes through the fields.
 
 mod chain;
 mod doubt;

@@ -1,4 +1,4 @@
-//! What goes on the air. docs/wire.md is the specification.
+//! What goes on the air. docs/internals/wire.md is the specification.
 
 mod frame;
 mod keyring;

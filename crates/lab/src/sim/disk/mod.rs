@@ -28,7 +28,7 @@ use crate::{
     seed::dice,
 };
 
-/// What each sync costs, as `docs/scenarios.md` says.
+/// What each sync costs, as `docs/internals/scenarios.md` says.
 const SYNC_TIME: Duration = Duration::from_millis(10);
 
 /// Smaller writes are mostly records and marks, which are not worth sharing between boats.
