@@ -23,10 +23,14 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
-use procfs::process::{FDTarget, Process};
+use procfs::{
+    net::TcpNetEntry,
+    process::{FDTarget, Process},
+};
 
 use super::{
     operator::Operator,
+    shared_look::SharedLook,
     threads::{lock, spawn},
     timers::{ETCD_RETRY_INTERVAL, ETCD_START_TIMEOUT},
     wires::{ReservedPort, Wires},
@@ -42,6 +46,7 @@ pub struct Etcd {
     /// The cluster has been founded again, and most members have yet to rejoin.
     is_regrowing: AtomicBool,
     kills_before_forcing: AtomicBool,
+    sockets: SharedLook<Vec<TcpNetEntry>>,
     wires: Arc<Wires>,
     group: Group,
 }
@@ -81,6 +86,7 @@ impl Etcd {
             state: Mutex::new(operator.chart.shores().map(|shore| (shore, MemberState::default())).collect()),
             is_regrowing: AtomicBool::new(false),
             kills_before_forcing: AtomicBool::new(false),
+            sockets: SharedLook::default(),
             wires: wires.clone(),
             group: Group::new()?,
         });
@@ -244,7 +250,8 @@ impl Etcd {
 
     /// The member that owns the socket at this address. All members dial the same address of a peer, so nothing else tells.
     fn caller(&self, address: SocketAddr) -> Option<Station> {
-        let sockets = procfs::net::tcp().ok()?.into_iter().filter(|socket| socket.local_address == address);
+        let all = self.sockets.fresh(|| procfs::net::tcp().unwrap_or_default());
+        let sockets = all.iter().filter(|socket| socket.local_address == address);
         let sockets = Vec::from_iter(sockets.map(|socket| FDTarget::Socket(socket.inode)));
         let owns = |child: &Child| {
             let files = Process::new(child.id() as i32).and_then(|process| process.fd());

@@ -28,6 +28,7 @@ mod operator;
 mod orders;
 mod radio;
 mod room;
+mod shared_look;
 mod sharing;
 mod stand_in;
 mod threads;
