@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{NOT_SHORE, proof::doubt_of};
 use crate::{
     client::Client,
-    status::{AuditLog, Boats, Counters, StationStatus, WithTracks},
+    status::{AuditLog, Boats, Counters, OneBoat, StationStatus, WithTracks},
 };
 
 /// Whom an answer is written for.
@@ -30,9 +30,10 @@ impl Form {
 }
 
 #[derive(Clone, Copy)]
-pub enum Part {
+pub enum Part<'a> {
     All,
     Boats,
+    Boat(&'a str),
     Audit,
     Transfer,
 }
@@ -67,8 +68,13 @@ pub fn look(station: &Client, of_every_track: bool, part: Part, form: Form) -> R
     Ok(match part {
         Part::Boats => form.render(
             Marked::by(report, json!({ "boats": fleet()?.boats })),
-            Marked::by(report, Boats(report.overview().context(NOT_SHORE)?)),
+            Marked::by(report, Boats(&Vec::from_iter(&report.overview().context(NOT_SHORE)?.boats))),
         ),
+        Part::Boat(name) => {
+            let overview = report.overview().context(NOT_SHORE)?;
+            let boat = Marked::by(report, OneBoat::new(name, &overview, fleet()?, &report.status.releases)?);
+            form.render(&boat, &boat)
+        }
         Part::Audit => {
             let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;
             form.render(Marked::by(report, json!({ "audit": log.0 })), Marked::by(report, log))

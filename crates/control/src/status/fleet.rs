@@ -10,7 +10,7 @@ use driftnet_shore::{Entry, FleetView};
 use humantime::format_rfc3339_seconds;
 
 use super::{
-    Overview,
+    Boat, Overview,
     words::{self, or_dash},
 };
 
@@ -20,7 +20,7 @@ pub(super) const LAST_DATE_S: u64 = 253_402_300_799;
 /// The summary gives the trouble of this many boats.
 const TROUBLES_SHOWN: usize = 10;
 
-pub struct Boats<'a>(pub Overview<'a>);
+pub struct Boats<'a>(pub &'a [&'a Boat<'a>]);
 pub struct AuditLog<'a>(pub Vec<&'a Entry>);
 
 impl<'a> AuditLog<'a> {
@@ -72,9 +72,9 @@ impl Display for Overview<'_> {
 
 impl Display for Boats<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let width = self.0.boats.iter().map(|boat| boat.name.len()).fold(4, usize::max);
+        let width = self.0.iter().map(|boat| boat.name.len()).fold(4, usize::max);
         write!(f, "{:width$}  {:>10}  DAEMON  HOPS  HELD  HEALTH  STATE", "BOAT", "HEARD")?;
-        for boat in &self.0.boats {
+        for boat in self.0 {
             let heard = or_dash(boat.heard_s_ago.map(|ago| format!("{ago} s ago")));
             let (daemon, hops, score) =
                 (or_dash(boat.daemon.as_ref()), or_dash(boat.hops), or_dash(boat.score));

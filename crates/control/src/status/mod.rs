@@ -15,6 +15,7 @@ mod moment;
 pub mod news;
 pub mod no_model;
 mod offers;
+mod one_boat;
 mod overview;
 pub mod radios;
 mod recall;
@@ -36,6 +37,7 @@ use serde::Serialize;
 pub use self::{
     boats::{Boat, by_version},
     fleet::{AuditLog, Boats},
+    one_boat::OneBoat,
     overview::Overview,
     recall::Recall,
     tracks::{TrackSummary, WithTracks},

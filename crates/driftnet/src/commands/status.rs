@@ -22,6 +22,9 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 
 #[derive(Args)]
 pub struct Status {
+    /// At shore: show this boat's progress, what it waits for, and its route to shore
+    #[arg(conflicts_with_all = ["boats", "audit", "transfer"], value_parser = driftnet_host::quantities::name)]
+    boat: Option<String>,
     /// At shore: list every boat
     #[arg(long, conflicts_with = "audit")]
     boats: bool,
@@ -59,8 +62,9 @@ impl Status {
         Ok(())
     }
 
-    fn part(&self) -> Part {
+    fn part(&self) -> Part<'_> {
         match self {
+            Self { boat: Some(name), .. } => Part::Boat(name),
             Self { boats: true, .. } => Part::Boats,
             Self { audit: true, .. } => Part::Audit,
             Self { transfer: true, .. } => Part::Transfer,

@@ -71,7 +71,7 @@ pub async fn audit(MayView(holder): MayView) -> Result<Response, HttpError> {
     look(holder, Part::Audit).await
 }
 
-async fn look(holder: Holder, part: Part) -> Result<Response, HttpError> {
+async fn look(holder: Holder, part: Part<'static>) -> Result<Response, HttpError> {
     let of_every_track = holder.track.is_none();
     let json = holder.ask(Lane::Question, move |shore| {
         or_not_found(shore, None, status::look(shore, of_every_track, part, Form::Json))
