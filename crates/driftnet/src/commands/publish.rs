@@ -174,7 +174,10 @@ impl Publish {
         let manifest = Manifest { version, epoch, model: digest, delta: Some(delta.clone()), description };
         let preview =
             Preview::new(&manifest, past.forecast(version, Some(base), delta), &packed.files, &model);
-        preview.forecast.warn_if_slow();
+        match packed.files.advice_to_unpack(delta.len) {
+            Some(advice) => warn(format_args!("Warning: {advice}")),
+            None => preview.forecast.warn_if_slow(),
+        }
         super::fit::warn_if_unfitted(&model.files, delta.len, base, &packed.base_model, ledger);
         let mut concerns = review::concerns(ledger, &withdrawn, version, digest, &packed.files);
         concerns.extend(packed.doubts.iter().cloned().chain(model.lost_change(&packed.files)));

@@ -17,11 +17,16 @@ use driftnet_release::{BLOCK_SIZE, MemoryModel, Model, ModelFile, ModelSource, V
 use serde::Serialize;
 
 use super::introduced::Withdrawn;
+use crate::secrets::is_compressed;
 
 /// Versions only rise, so a mistyped one cannot be taken back.
 const LONGEST_STEP: u32 = 100;
 /// The text lists this many files, and each new one from outside the folder. `--json` lists them all.
 const FILES_SHOWN: usize = 20;
+/// This many bytes tell how a file is compressed.
+const HEAD: u64 = 8;
+/// A smaller delta arrives too soon to be worth any advice.
+const LARGE_DELTA: u64 = 1_000_000;
 
 /// Each file of the model and of its base, the changed ones first.
 #[derive(Clone, Default, Serialize)]
@@ -35,6 +40,8 @@ struct Line {
     /// Where it really lies, if that is outside the model's folder.
     #[serde(skip_serializing_if = "Option::is_none")]
     from: Option<String>,
+    #[serde(skip)]
+    is_compressed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -57,22 +64,37 @@ impl Listing {
             bytes: file.len,
             change,
             from: origin_of(&file.path).map(|it| it.to_string_lossy().into()),
+            is_compressed: false,
         };
         let mut earlier: BTreeMap<_, _> = places(base.files()).map(|place| (&place.0.path, place)).collect();
         let mut lines = Vec::new();
         for (file, range) in places(model.files()) {
+            let head = model.read(range.start..range.end.min(range.start + HEAD))?;
             let change = match earlier.remove(&file.path) {
                 None => Change::New,
                 Some((old, was)) if old == file && are_equal(base, was.start, model, range)? => Change::Same,
                 Some(_) => Change::Changed,
             };
-            lines.push(line(file, change));
+            lines.push(Line { is_compressed: is_compressed(&head), ..line(file, change) });
         }
         let is_blank = base.files() == MemoryModel::blank().files;
         earlier.retain(|path, _| !is_blank && *path != driftnet_host::own_tracks::PLACEHOLDER);
         lines.extend(earlier.into_values().map(|(file, _)| line(file, Change::Missing)));
         lines.sort_by_key(|line| (line.change, line.from.is_none()));
         Ok(Self(lines))
+    }
+
+    /// What to say if compressed files that have changed may be most of a large delta.
+    pub fn advice_to_unpack(&self, delta_len: u64) -> Option<String> {
+        let packed = || self.0.iter().filter(|line| line.is_compressed && line.change != Change::Same);
+        let bytes: u64 = packed().map(|line| line.bytes).sum();
+        (delta_len >= LARGE_DELTA && bytes > delta_len / 2).then(|| {
+            format!(
+                "A compressed file is sent nearly whole, however little has changed inside it: {}. Unpack it, and \
+                 publish the files that it holds.",
+                list(packed().map(|line| shown(&line.path)))
+            )
+        })
     }
 
     /// A folder that holds only clutter arrives empty, and is no change.
@@ -102,7 +124,7 @@ impl fmt::Display for Listing {
             *place < FILES_SHOWN || line.change == Change::New && line.from.is_some()
         };
         let lines = Vec::from_iter(self.0.iter().enumerate().filter(is_shown));
-        for (_, Line { path, bytes, change, from }) in &lines {
+        for (_, Line { path, bytes, change, from, .. }) in &lines {
             let change = match change {
                 Change::Missing => "missing",
                 Change::New => "new",

@@ -14,6 +14,8 @@ use std::io;
 use driftnet_release::{BLOCK_SIZE, ModelSource, map_in_parallel, places};
 use memchr::memmem;
 
+pub use self::packed::is_compressed;
+
 /// Blocks overlap by more than any mark with the text that confirms it, and more than the public half of any PGP key.
 const OVERLAP: u64 = 4096;
 

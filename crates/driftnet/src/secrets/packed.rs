@@ -53,6 +53,11 @@ impl Form {
     }
 }
 
+/// Whether a file that begins so is one compressed stream, in which a small change alters all that follows.
+pub fn is_compressed(head: &[u8]) -> bool {
+    matches!(Form::of(head), Form::Gzip | Form::Bzip2 | Form::Xz | Form::Zstd)
+}
+
 /// The kind of secret that the file at `place` unpacks to, if any.
 pub(super) fn find(model: &impl ModelSource, place: Range<u64>) -> io::Result<Found> {
     let head = model.read(place.start..place.end.min(place.start + TAR_MARK.end as u64))?;
