@@ -27,6 +27,7 @@ use serde_json::json;
 use super::{
     ClientArgs, Format,
     contents::Contents,
+    preload::preload,
     terminal::{bar, busy},
 };
 
@@ -42,21 +43,31 @@ pub struct Import {
     /// Verify the file and list what it would bring, but do not hand it in
     #[arg(long)]
     dry_run: bool,
+    /// Put an export into a boat that is not running, such as an image at the factory. It needs no identity
+    #[arg(long, conflicts_with_all = ["withdraw", "dry_run"])]
+    stopped: bool,
     #[command(flatten)]
     pub(super) station: ClientArgs,
 }
 
 impl Import {
     pub fn run(self, format: Format) -> Result<()> {
-        if let Some(contents) =
-            self.import().with_context(|| format!("cannot import {}", self.file.display()))?
-        {
+        let failed = || format!("cannot import {}", self.file.display());
+        let text = if self.stopped {
+            ensure!(
+                !self.station.is_remote(),
+                "--stopped is for a folder on this computer; unset DRIFTNET_SHORE"
+            );
+            rereadable(&self.file)
+                .and_then(|file| preload(&file, &self.station.local))
+                .with_context(failed)?;
+            "It is saved in the data folder. The boat builds it at its start, and switches once it meets a station."
+        } else if let Some(contents) = self.import().with_context(failed)? {
             return format.print(&contents);
-        }
-        format.tell(
-            json!({ "imported": self.file.to_string_lossy() }),
-            "The station has saved it, and is passing it on.",
-        )
+        } else {
+            "The station has saved it, and is passing it on."
+        };
+        format.tell(json!({ "imported": self.file.to_string_lossy() }), text)
     }
 
     /// Returns the contents after a dry run.
@@ -249,7 +260,7 @@ pub fn read_branch(files: &[PathBuf], fleet: &Trust) -> Result<Ledgers> {
     })
 }
 
-fn open<R: Read>(input: R, known: Option<&Ledgers>) -> Result<BundleReader<BufReader<R>>> {
+pub fn open<R: Read>(input: R, known: Option<&Ledgers>) -> Result<BundleReader<BufReader<R>>> {
     BundleReader::new(BufReader::new(input), known.map(|ledger| ledger.trust().clone()))
 }
 
@@ -266,7 +277,7 @@ fn rereadable(path: &Path) -> Result<File> {
     copy.context("cannot copy the pipe to a temporary file; set TMPDIR to a folder with room")
 }
 
-fn rewound(mut file: &File) -> io::Result<&File> {
+pub fn rewound(mut file: &File) -> io::Result<&File> {
     file.rewind().map(|()| file)
 }
 

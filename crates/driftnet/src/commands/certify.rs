@@ -1,6 +1,10 @@
 //! Admitting a shore or a gateway to the backhaul, and a shore or a bare etcd member to etcd.
 
-use std::{fs, io::ErrorKind, path::PathBuf};
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -45,11 +49,8 @@ impl Certify {
 
         fs::create_dir_all(&self.out).with_context(|| format!("cannot make {}", self.out.display()))?;
         let mut written = Vec::new();
-        for (Files { authority, certificate, key }, contents) in issued {
-            files::replace(&self.out.join(&authority), contents.authority.as_bytes())?;
-            files::replace(&self.out.join(&certificate), contents.certificate.as_bytes())?;
-            files::replace_secret(&self.out.join(&key), contents.key.as_bytes())?;
-            written.extend([authority, certificate, key]);
+        for (names, contents) in issued {
+            written.extend(write(&self.out, names, &contents)?);
         }
         let text = format!(
             "Wrote {} in {}. A station reads them from its identity folder when it starts with [backhaul] in its config.",
@@ -58,6 +59,31 @@ impl Certify {
         );
         format.tell(json!({ "files": written }), text)
     }
+}
+
+/// Certifies boats for the backhaul as they are enrolled.
+pub struct Gateways {
+    authority_key: String,
+}
+
+impl Gateways {
+    pub fn of(fleet: &Fleet) -> Result<Self> {
+        Ok(Self { authority_key: authority_key(fleet, Service::Backhaul)? })
+    }
+
+    pub fn certify(&self, boat: BoatId, identity: &Path) -> Result<()> {
+        let contents = Service::Backhaul.issue(&self.authority_key, certificates::backhaul_names(boat))?;
+        write(identity, Service::Backhaul.file_names(), &contents).map(drop)
+    }
+}
+
+/// Returns the files' names.
+fn write(folder: &Path, names: Files, contents: &Files) -> Result<[String; 3]> {
+    let Files { authority, certificate, key } = names;
+    files::replace(&folder.join(&authority), contents.authority.as_bytes())?;
+    files::replace(&folder.join(&certificate), contents.certificate.as_bytes())?;
+    files::replace_secret(&folder.join(&key), contents.key.as_bytes())?;
+    Ok([authority, certificate, key])
 }
 
 fn number_of(fleet: &Fleet, name: &str) -> Result<BoatId> {

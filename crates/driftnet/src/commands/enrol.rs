@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     thread,
 };
 
@@ -26,6 +26,8 @@ use serde_json::json;
 
 use super::{
     Format,
+    boat_list::{self, Listed},
+    certify::Gateways,
     fleet::{CatchUp, Fleet, FleetArgs},
     shores::ShoreNames,
     terminal::bar,
@@ -33,8 +35,6 @@ use super::{
 
 /// The time goes on waiting for syncs, which a disk can serve together.
 const THREADS: usize = 16;
-/// A boat's name can be as long as a host name.
-const MAX_NAME: usize = 63;
 
 #[derive(Args)]
 pub struct Enrol {
@@ -44,11 +44,20 @@ pub struct Enrol {
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// The new boats' names
-    #[arg(required_unless_present = "count", value_parser = driftnet_host::quantities::name)]
+    #[arg(required_unless_present_any = ["count", "csv"], value_parser = driftnet_host::quantities::name)]
     names: Vec<String>,
     /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
     #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]
     count: Option<u16>,
+    /// Enrol the boats in a spreadsheet's CSV file, from its column `name`, with any labels in its column `labels`
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["names", "count"])]
+    csv: Option<PathBuf>,
+    /// Make only each boat's identity folder, for boats that all start from one image
+    #[arg(long, conflicts_with = "link")]
+    identity_only: bool,
+    /// Give each boat a certificate for the backhaul too, so that it can be a gateway
+    #[arg(long)]
+    gateway: bool,
     /// Labels for the new boats, such as their kind of hardware
     #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = driftnet_host::quantities::label)]
     label: Vec<Label>,
@@ -62,6 +71,7 @@ pub struct Enrol {
 struct Recruit {
     plate: Nameplate,
     key: Secret<role::Boat>,
+    labels: BTreeSet<Label>,
 }
 
 impl Recruit {
@@ -72,14 +82,15 @@ impl Recruit {
 
 impl Enrol {
     pub fn run(self, format: Format) -> Result<()> {
+        let listed = self.listed()?;
         let mut fleet = Fleet::open_with(&self.fleet.fleet, &self.catch_up.records)?;
         let roster = fleet.roster()?;
         let so_far: Vec<_> = roster.ever_enrolled(fleet.trust()).cloned().collect();
         let mut enrolled = self.finish_earlier(&fleet, &so_far)?;
         let mut boats = roster.amended(fleet.trust()).boats.len();
-        let is_taken = |name: &String| so_far.iter().any(|boat| boat.name == *name);
-        if enrolled.is_empty() || !self.names.iter().all(is_taken) {
-            let recruits = self.recruits(&so_far, ShoreNames::read(&fleet)?)?;
+        let is_taken = |new: &Listed| so_far.iter().any(|boat| boat.name == new.name);
+        if enrolled.is_empty() || !listed.iter().all(is_taken) {
+            let recruits = self.recruits(&listed, &so_far, ShoreNames::read(&fleet)?)?;
             self.enrol(&mut fleet, &recruits)?;
             boats += recruits.len();
             enrolled.extend(recruits.into_iter().map(|new| (new.plate.name, new.plate.number)));
@@ -89,30 +100,37 @@ impl Enrol {
             fleet.next_step()
         } else {
             let path = identity::roster_path(&fleet.folder);
-            let labels =
-                (!self.label.is_empty()).then(|| format!(" It needs the labels too. {}", fleet.next_step()));
+            let has_labels = !self.label.is_empty() || listed.iter().any(|it| !it.labels.is_empty());
+            let labels = has_labels.then(|| format!(" It needs the labels too. {}", fleet.next_step()));
             format!(
                 "If shore exists already, copy {} into its identity folder and restart it.{}",
                 path.display(),
                 labels.unwrap_or_default()
             )
         };
+        let fitting = if self.identity_only {
+            format!("Copy each boat's {} folder into its image", config::IDENTITY)
+        } else {
+            format!("Give each boat its folder, and set its radio in {}", config::FILE_NAME)
+        };
         let text = format!(
-            "Enrolled {} in {}; the fleet has {boats}. Give each boat its folder, and set its radio in {}.\n\
-             {next_step}",
+            "Enrolled {} in {}; the fleet has {boats}. {fitting}.\n{next_step}",
             enrolled.len(),
-            self.out.display(),
-            config::FILE_NAME
+            self.out.display()
         );
         format.tell(json!({ "enrolled": enrolled, "boats": boats }), text)
+    }
+
+    /// Empty if the boats are only counted.
+    fn listed(&self) -> Result<Vec<Listed>> {
+        let named = |name: &String| Listed { name: name.clone(), labels: BTreeSet::new() };
+        self.csv.as_deref().map_or_else(|| Ok(self.names.iter().map(named).collect()), boat_list::read)
     }
 
     fn enrol(&self, fleet: &mut Fleet, recruits: &[Recruit]) -> Result<()> {
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         fleet.mend_factory()?;
-        // An enrolment that was cut short may have left other labels on these numbers.
-        let numbers = recruits.iter().map(|new| new.plate.number.0).collect();
-        let has_labels = fleet.relabel(&numbers, &self.label, |_| true)?;
+        let has_labels = give_labels(fleet, recruits)?;
         let mut folders = self.draft_folders(fleet, &root, recruits)?;
         files::sync_folder(&self.out)?;
         // Even a write that fails may put them in the fleet.
@@ -171,12 +189,12 @@ impl Enrol {
         Ok(finished)
     }
 
-    fn recruits(&self, so_far: &[Member], shores: ShoreNames) -> Result<Vec<Recruit>> {
+    fn recruits(&self, listed: &[Listed], so_far: &[Member], shores: ShoreNames) -> Result<Vec<Recruit>> {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
         let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
         taken.extend(shores.into_names());
         let (count, free) =
-            (self.count.map_or(self.names.len(), usize::from), BoatId::LAST_BOAT.0.saturating_sub(last.0));
+            (self.count.map_or(listed.len(), usize::from), BoatId::LAST_BOAT.0.saturating_sub(last.0));
         ensure!(
             count <= free.into(),
             "cannot enrol {count} more: a fleet has {} boat numbers, which are never reused, and this one has {free} left. \
@@ -185,15 +203,15 @@ impl Enrol {
         );
         let recruit = |place: usize| {
             let number = last.0 + 1 + place as u16;
-            let name = self.names.get(place).cloned().unwrap_or_else(|| format!("boat{number:04}"));
-            ensure!(
-                is_name(&name),
-                "{name:?} cannot name a boat; use up to {MAX_NAME} letters, digits, - and _"
-            );
+            let counted = || Listed { name: format!("boat{number:04}"), labels: BTreeSet::new() };
+            let Listed { name, mut labels } = listed.get(place).cloned().unwrap_or_else(counted);
+            labels.extend(self.label.iter().cloned());
+            boat_list::check_name(&name)?;
             ensure!(taken.insert(name.clone()), "{name} is already in the fleet; choose another name");
             Ok(Recruit {
                 plate: Nameplate { number: BoatId(number), name },
                 key: Secret::from_seed(random_seed()),
+                labels,
             })
         };
         (0..count).map(recruit).collect()
@@ -207,18 +225,21 @@ impl Enrol {
     ) -> Result<Vec<DraftFolder>> {
         let licences = sign_licences(fleet, root, recruits)?;
         let progress = bar("Enrolling", recruits.len() as u64);
-        let draft = |Recruit { plate, key }: &Recruit| {
-            fleet.draft_station(
-                plate.number,
-                DraftFolder::findable(&self.out.join(&plate.name))?,
-                self.fleet.link,
-                |folder| {
-                    identity::write_station_key(folder, key, &licences[&plate.number])?;
-                    anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
-                    progress.inc(1);
-                    plate.write(folder)
-                },
-            )
+        let gateways = self.gateway.then(|| Gateways::of(fleet)).transpose()?;
+        let draft = |Recruit { plate, key, .. }: &Recruit| {
+            let own = |folder: &Path| {
+                identity::write_station_key(folder, key, &licences[&plate.number])?;
+                anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
+                gateways.iter().try_for_each(|it| it.certify(plate.number, folder))?;
+                progress.inc(1);
+                plate.write(folder)
+            };
+            let station = DraftFolder::findable(&self.out.join(&plate.name))?;
+            if self.identity_only {
+                fleet.draft_identity(&station, own).map(|()| station)
+            } else {
+                fleet.draft_station(plate.number, station, self.fleet.link, own)
+            }
         };
         thread::scope(|scope| {
             let shares = recruits.chunks(recruits.len().div_ceil(THREADS));
@@ -228,6 +249,16 @@ impl Enrol {
             threads.into_iter().flat_map(|thread| thread.join().expect("drafting does not panic")).collect()
         })
     }
+}
+
+/// Returns whether any label has changed. An enrolment that was cut short may have left other labels on these numbers.
+fn give_labels(fleet: &mut Fleet, recruits: &[Recruit]) -> Result<bool> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    recruits.iter().for_each(|new| alike.entry(&new.labels).or_default().push(new.plate.number.0));
+    alike.into_iter().try_fold(false, |has_changed, (labels, numbers)| {
+        let labels = Vec::from_iter(labels.iter().cloned());
+        Ok(fleet.relabel(&numbers.into_iter().collect(), &labels, |_| true)? || has_changed)
+    })
 }
 
 fn again() -> Unfinished {
@@ -240,7 +271,7 @@ fn sign_licences(
     root: &Key<role::Root>,
     recruits: &[Recruit],
 ) -> Result<BTreeMap<BoatId, Bytes>> {
-    let sign = |Recruit { plate, key }: &Recruit| {
+    let sign = |Recruit { plate, key, .. }: &Recruit| {
         Ok((
             plate.number,
             Licence { station: plate.number, key: key.public() }.sign_with(root, fleet.trust())?,
@@ -254,9 +285,4 @@ fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Key<role::Root>) -> Re
     let stations = boats.iter().map(|boat| (boat.id, boat.key));
     let frame_key = in_use.map(|(_, key)| Envelopes::seal(&key, random_seed(), stations));
     fleet.amend(Change::Enrol { boats, frame_key }, root)
-}
-
-pub fn is_name(name: &str) -> bool {
-    (1..=MAX_NAME).contains(&name.len())
-        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
 }

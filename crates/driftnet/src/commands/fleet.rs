@@ -358,12 +358,17 @@ impl Fleet {
         self.provision_tracks(&disk, number, link)?;
         Lock::provide(&station.path().join(config::DATA))?;
         self.hand_on_amendments(&station.path().join(config::DATA))?;
+        self.draft_identity(&station, own)?;
+        files::create(&station.path().join(config::FILE_NAME), config::STARTER.as_bytes(), files::PUBLIC)?;
+        Ok(station)
+    }
+
+    /// Makes only the station's `identity/`, to which `own` adds its own files.
+    pub fn draft_identity(&self, station: &DraftFolder, own: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         let identity = station.path().join(config::IDENTITY);
         fs::create_dir(&identity)?;
         identity::write_frame_key(&identity, &self.frame_key)?;
-        own(&identity)?;
-        files::create(&station.path().join(config::FILE_NAME), config::STARTER.as_bytes(), files::PUBLIC)?;
-        Ok(station)
+        own(&identity)
     }
 
     /// A boat gets the first model of each track that it runs, and shore gets them all.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use driftnet_host::{files, identity::Nameplate};
 use driftnet_release::BoatId;
 
-use super::{enrol::is_name, fleet::Fleet};
+use super::{boat_list::is_name, fleet::Fleet};
 
 const FILE: &str = "shores";
 

@@ -41,6 +41,7 @@ mod an_order_ends_in_one_of_three_ways;
 mod an_order_tells_what_became_of_it;
 mod bad_input_loses_nothing;
 mod boats_are_looked_after_from_shore;
+mod boats_come_from_a_factory;
 mod commands_need_no_data_disk;
 mod deliveries_can_be_ordered;
 mod detector_takes_part;

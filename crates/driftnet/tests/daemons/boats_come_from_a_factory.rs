@@ -1,0 +1,99 @@
+//! Boats are enrolled from a list, and fitted out from one image.
+
+use std::{fs, process::Command};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harbour::Harbour;
+
+/// The boats have only identities, and `image` has all the rest.
+fn with_identities(boats: &[&str], list: &str) -> Harbour {
+    let harbour = Harbour::empty(boats);
+    harbour.write_model(1);
+    harbour.ok("new-fleet fleet --model model1");
+    harbour.ok("enrol --fleet fleet --out . image");
+    fs::remove_dir_all(harbour.path("image/identity")).unwrap();
+    fs::write(harbour.path("boats.csv"), list).unwrap();
+    harbour.ok("enrol --fleet fleet --out . --csv boats.csv --identity-only --gateway --label new");
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "");
+    harbour
+}
+
+#[test]
+fn a_list_gives_each_boat_its_labels_and_a_gateway_needs_no_more_than_its_identity() {
+    let mut harbour = with_identities(&["auk", "brant"], "Name;MMSI;Labels\r\nauk;1;orin\r\nbrant;2;\r\n");
+    assert_eq!(fs::read_dir(harbour.path("auk")).unwrap().count(), 1);
+    harbour.copy("image/data", "auk/data");
+    harbour.ok("certify --fleet fleet shore --out shore/identity");
+    let [shore, auk, nobody] = ["shore", "auk", "brant"].map(|station| harbour.address(station));
+    let radio = |bind| format!("kind = 'links'\nbind = '{bind}'\nneighbours = ['{nobody}']\n[backhaul]");
+    harbour.configure_radio("shore", &format!("{}\nlisten = '{shore}'", radio(shore)));
+    harbour.configure_radio("auk", &format!("{}\nshores = ['{shore}']", radio(auk)));
+    harbour.start("shore");
+    harbour.start("auk");
+    let fleet = || harbour.status("shore")["fleet"].take();
+    harbour.wait_until("the gateway is connected", || fleet()["gateways"] == json!(["auk"]));
+    let labels = [1, 2].map(|place| fleet()["boats"][place]["labels"].take());
+    assert_eq!(labels, [json!(["new", "orin"]), json!(["new"])]);
+}
+
+#[test]
+fn a_preloaded_image_has_the_releases_and_rollbacks_without_a_word_from_anyone() {
+    let mut harbour = with_identities(&["auk", "brant"], "name\nauk\nbrant\n");
+    harbour.copy("image/data", "auk/data");
+    harbour.configure("auk", "");
+    harbour.start("shore");
+    harbour.start("auk");
+    harbour.release(2);
+    harbour.release(3);
+    harbour.at_shore("rollback 3");
+    harbour.at_shore("export all");
+    harbour.at_shore("rollback 2 --key fleet/rollout.key --out rollback");
+    harbour.refused("import all --stopped --config auk/driftnet.toml", &["already running"]);
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+
+    let export = fs::read(harbour.path("all")).unwrap();
+    fs::write(harbour.path("cut"), &export[..export.len() - 100]).unwrap();
+    for (file, station, hint) in [
+        ("cut", "image", "cut short"),
+        ("rollback", "image", "only a file from `driftnet export`"),
+        ("all", "shore", "this is a shore"),
+    ] {
+        harbour.refused(&format!("import {file} --stopped --config {station}/driftnet.toml"), &[hint]);
+    }
+    harbour.ok("import all --stopped --config image/driftnet.toml");
+    harbour.copy("image/data", "brant/data");
+    harbour.configure("brant", "");
+    harbour.start("brant");
+    harbour.wait_for("brant", "built", 2);
+    assert_eq!(harbour.status("brant")["releases"][0]["rolled_back"], true);
+}
+
+#[test]
+fn status_shows_one_boats_route_and_what_it_waits_for() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    let route = "Its route to shore";
+    let mut said = String::new();
+    harbour.wait_until("brant holds it", || {
+        said = harbour.at_shore("status brant");
+        said.contains("ago: runs 1, waiting for a stage of 2") && said.contains(route)
+    });
+    let rows = said.split_once(route).unwrap().1.lines().skip(2);
+    assert!(rows.map(|row| row.split_once(' ').unwrap().0).eq(["brant", "auk"]), "{said}");
+    let auk: Value = serde_json::from_str(&harbour.at_shore("status auk --json")).unwrap();
+    assert_eq!([&auk["route"][0]["name"], &auk["route"][1]], [&json!("auk"), &Value::Null]);
+    harbour.refused("status coot --config shore/driftnet.toml", &["shore knows no boat \"coot\""]);
+}
+
+#[test]
+fn publish_advises_unpacking_a_compressed_file() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model_with_head(2, 2_000_000);
+    let advice = || harbour.warnings("publish model2 --dry-run --config shore/driftnet.toml");
+    assert!(!advice().contains("Unpack it"));
+    assert!(Command::new("gzip").arg(harbour.path("model2/weights/head")).status().unwrap().success());
+    assert!(advice().contains("inside it: weights/head.gz. Unpack it"), "{}", advice());
+}
