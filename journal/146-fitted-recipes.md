@@ -37,6 +37,6 @@ Factors are used only if most of the changed weights have them, so that an ordin
 ## The same on every processor
 
 A boat does one IEEE addition for each weight, converts between formats in integers, and never computes with NaN. Two hand-written recipes in the tests pin the rounding of ties and subnormals.
-An AArch64 build under `qemu-aarch64` rebuilt real fitted models byte for byte, as [the results](../docs/results.md#fitted-models) list. It did so too for weights that were transposed and cast to fp16 and to bf16. That build took four minutes on four threads, so it is not in CI. No ARM hardware was used.
+An AArch64 build under `qemu-aarch64` rebuilt real fitted models byte for byte, as [the results](results-before-0.4.0.md#fitted-models) list. It did so too for weights that were transposed and cast to fp16 and to bf16. That build took four minutes on four threads, so it is not in CI. No ARM hardware was used.
 
 A whole daemon built the fitted 601 MB model in 20.3 MB. Before this change, at f5e42a60, it built the exact one in 21.8 MB.

@@ -7,7 +7,7 @@ Cast to fp16 it took 112 where 62 would do. Tensors were paired by name and then
 
 Rules for names were rejected, since each exporter would need another, and ONNX's numbered names can match and still be wrong. A tensor's first 16 rows and columns stay in place when it grows, shrinks or is transposed.
 The distance between two such corners, over their spread, is a few hundredths after tuning and about 1 between strangers. So one test finds renamed, resized, transposed and cast tensors, square ones included.
-The namesake is tried first, which keeps the usual case linear. [The results](../docs/results.md#fitted-models) have the sizes.
+The namesake is tried first, which keeps the usual case linear. [The results](results-before-0.4.0.md#fitted-models) have the sizes.
 
 Each block of a transposed tensor reads a little of every row of the old one, so a boat's reading grows as the square of the tensor's size. Tensors of over 128 MiB are therefore not paired transposed.
 

@@ -44,7 +44,7 @@ The same run on links had played under 90 s of the delivery after nine minutes, 
 On 32 quiet cores, a release build played the warm-up and 781 s of the delivery in 380 s, using 11 cores on average. Our limit on time then stopped it, as it did a run of the rollback, and its peak memory was lost with it.
 That pace suggests about eight minutes for a whole run. A quarter of the fleet took 4.1 GB, so the whole may be just over 16 GB.
 
-[The quarter's results](../docs/results.md#large-fleets) are within the aims of 950 s, 400 s and 40 minutes. They do not show what happens where two shores' schedules meet. Its reports miss the aim of 4% for two minutes.
+[The quarter's results](results-before-0.4.0.md#large-fleets) are within the aims of 950 s, 400 s and 40 minutes. They do not show what happens where two shores' schedules meet. Its reports miss the aim of 4% for two minutes.
 
 ## Keys at 20,000 boats
 

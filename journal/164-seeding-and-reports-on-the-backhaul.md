@@ -22,7 +22,7 @@ The transfer was that of f5e42a60.
 
 The loss costs at most 3% beyond the longer paths. The wrong guess was that three shores would be much faster than one. On links the median boat gained 6 to 9%, and the last lost 3%.
 
-On a coast of 300 boats and a fresh seed the loss also cost 3% on a channel, and nothing on links. [The results](../docs/results.md#several-shores) have those figures.
+On a coast of 300 boats and a fresh seed the loss also cost 3% on a channel, and nothing on links. [The results](results-before-0.4.0.md#several-shores) have those figures.
 
 ## Reports
 

@@ -24,7 +24,7 @@ Seconds until the last of 100 boats holds the small release, in `scenarios/two-t
 | channel | no boat had it after 180 | 32, 31, 45 |
 | links | 133 | 11, 11, 12 |
 
-Those runs were before that day's changes to elections. [The results](../docs/results.md#tracks) have later ones. Runs of 1,000 boats on links did not end in the time that they had.
+Those runs were before that day's changes to elections. [The results](results-before-0.4.0.md#tracks) have later ones. Runs of 1,000 boats on links did not end in the time that they had.
 
 ## The swarm
 

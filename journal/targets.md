@@ -73,7 +73,7 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 
 ## Fitted models
 
-[The results](../docs/results.md#fitted-models) have every case.
+[The results](results-before-0.4.0.md#fitted-models) have every case.
 
 | What | Now | Target | State |
 |---|--:|--:|---|

@@ -22,7 +22,7 @@
 - `a_version_that_activate_alters_is_given_up` (`c386363`) blames a version for damage that a disk can do as well, which [A8](A8-blamed-for-the-computer.md) forbids. `a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up` bounds the loop that it guarded against.
 - The old forms for the cached estimate and the duty cycle (`c9cc047`), and for pull's greedy check under `tdma`, fail because the fleet does as well with the switch off. That is no fault of the system.
 - To wait for a rollback that every station lost (`bb6be47`). The lab drops one only if neither place took a write from its hearing to the daemon's end, on every station that heard it. That is [A1](A1-old-disk.md) and [K1](K1-shore-loses-both-places.md), which have their tests.
-- Four allowances of the outside check excuse no promise, or only a known issue. `stop` may be a daemon's first command (`bfcef4e`, `03e2747`), as [the promises](../../docs/promises.md#when-a-revert-fails) require,
+- Four allowances of the outside check excuse no promise, or only a known issue. `stop` may be a daemon's first command (`bfcef4e`, `03e2747`), as [the promises](../../docs/internals/faults.md#when-a-revert-fails) require,
   but a model must now follow within the 30 s. `current` may lead nowhere for up to 5 s after the repair of a boat's only model (`ae76b02`), which must first be verified ([K2](K2-nothing-to-revert-to.md)).
   And an audit entry is not sought in a reading that was made before it (`8d44326`).
 - Captured boats' frames in the measure of the cap (`8027088`, `3d6512c`). Nothing can make a captured radio keep a cap. What it draws from honest boats is counted.

@@ -5,6 +5,7 @@ Of the 675, 523 are fixed, 76 are partly fixed, 35 are open, and 41 are limits t
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
+[Another page](symptoms.md) says how each fault that is still real would show, and has some smaller ones that have no row here.
 
 | Cause | Bug | State | Journal |
 |---|---|---|---|
