@@ -10,7 +10,7 @@ rolled-back model that they loaded". The same user found that a golden image and
 
 | Option | What came of it |
 |---|---|
-| Shorten the sentences | [Tried before](231-a-shorter-manual.md), and [undone](253-the-manual-in-plain-sentences.md). It is what makes a page read as case law. |
+| Shorten the sentences | [Tried before](231-a-shorter-manual.md), and the result was [too terse to read](253-the-manual-in-plain-sentences.md). |
 | Delete the cases | They are true, and the outside check tests many of them. |
 | Sort each fact by who needs it | We chose this. |
 
