@@ -20,7 +20,7 @@ Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned 
 | Tracks | `sim scenarios/two-tracks.toml --seed N` |
 | The verdict | `verdicts --past --seed 76001 --rollouts 200 --boats N`, with 150 rollouts for 900 boats |
 
-Little has moved since 0.2.0. The caps of 0.3 and 0.2 on a channel took 4% and 5% longer than the means of then, on one seed, and we did not trace that.
+Little has moved since 0.2.0. The caps of 0.3 and 0.2 on a channel took 4% and 5% longer than the means of then, and 20 Mbps took 7% longer, each on one seed, and we did not trace that.
 
 The manual's table of the verdict leaves out three columns of the command's:
 
