@@ -23,6 +23,7 @@ case $hook in check | activate*) say given "$(digest "$DRIFTNET_MODEL")" ;; esac
 
 case $fault in
 fail) echo "told to fail" >&2; exit 7 ;;
+no) exit 1 ;;
 hang) sleep 60; exit 7 ;;
 crash) has none -; exit 7 ;;
 slow) sleep 3 ;;

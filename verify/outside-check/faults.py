@@ -377,10 +377,14 @@ class Faults:
         """All boats that are cut off at one time can still hear one another."""
         with self.span("cut", None, island=island):
             self.islands.append(island)
-            self.fleet.relay.cut_off = set().union(*self.islands)
+            self.part_the_sea()
             yield
             self.islands.remove(island)
-            self.fleet.relay.cut_off = set().union(*self.islands)
+            self.part_the_sea()
+
+    def part_the_sea(self) -> None:
+        for relay in self.fleet.relays:
+            relay.cut_off = set().union(*self.islands)
 
     @contextmanager
     def misbehaving(self, boat: Station, hook: str, mode: str) -> Iterator[None]:

@@ -42,6 +42,8 @@ class Fleet:
         self.events: list[dict] = []
         self.names, self.models = itertools.count(1), Models(folder)
         self.relay = Relay(seed, Air(radio, work.mbps), self.host)
+        # One for each radio.
+        self.relays = [self.relay]
         self.faulty, self.over, self.failure, self.webhook_up = True, False, "", True
         self.keys = {key: f"{folder}/fleet/{key}.key" for key in ("release", "rollout")}
         self.backups: list[dict] = []

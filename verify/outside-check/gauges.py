@@ -42,7 +42,8 @@ def watch_disks(fleet: Fleet) -> None:
 
 
 def watch_the_machine(fleet: Fleet) -> None:
-    """Notes each second how long each daemon's threads waited for a core, and how late this program woke.
+    """Notes each second how long each daemon's threads waited for a core, and how late this program and its
+    relays were.
 
     No check reads these notes. They let a reader tell a fault of Driftnet from a machine that starved it."""
     before: dict[str, float] = {}
@@ -60,4 +61,9 @@ def watch_the_machine(fleet: Fleet) -> None:
                     max([it - before.get(name, 0) for name, it in waited.items()] + [0]), 2
                 )
                 before |= waited
-        fleet.note("machine", load=os.getloadavg()[0], late=round(late, 2), waits=waits)
+        delay = max(relay.recent_delay_s for relay in fleet.relays)
+        for relay in fleet.relays:
+            relay.recent_delay_s = 0.0
+        fleet.note(
+            "machine", load=os.getloadavg()[0], late=round(late, 2), delay=round(delay, 2), waits=waits
+        )

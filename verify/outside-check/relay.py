@@ -36,13 +36,16 @@ class Relay:
         self.hub = self.listen(None)
         self.stand_ins, self.names, self.addresses, self.places = {}, {}, {}, {}
         self.in_range = {}
-        self.cut_off = set()
+        # The stations of an island, which hear only one another, and those whose radio is dead.
+        self.cut_off, self.dead = set(), set()
         self.overheard = []
         # By station: the tap on an honest one, and the thief who has a captured one.
         self.taps, self.thieves = {}, {}
         self.carried = self.forged = 0
         # A starved relay queues frames for far longer than a radio would, which can stall a transfer.
         self.worst_delay_s = 0.0
+        # The worst since a gauge last set this to zero.
+        self.recent_delay_s = 0.0
         # The bytes sent on each link, lost or not, and for some senders the longest datagram that gets through.
         self.sent, self.longest = Counter(), {}
 
@@ -69,7 +72,8 @@ class Relay:
         while True:
             for key, _ in self.selector.select(TICK if self.thieves else None):
                 datagram, source, sent_at = receive(key.fileobj)
-                self.worst_delay_s = max(self.worst_delay_s, time.time() - sent_at)
+                self.recent_delay_s = max(self.recent_delay_s, time.time() - sent_at)
+                self.worst_delay_s = max(self.worst_delay_s, self.recent_delay_s)
                 if source in self.names:
                     self.take(self.names[source], key.data, datagram, sent_at)
             for thief in self.thieves.values():
@@ -88,7 +92,7 @@ class Relay:
         addressed = [to] if to else self.in_range[sender]
 
         def same_side(name):
-            return (name in self.cut_off) == (sender in self.cut_off)
+            return (name in self.cut_off) == (sender in self.cut_off) and not self.dead & {name, sender}
 
         listeners = [name for name in addressed if name in self.in_range[sender] and same_side(name)]
         self.sent.update({(sender, name): len(datagram) for name in addressed})

@@ -15,15 +15,17 @@ import tempfile
 import threading
 import traceback
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import replace
+from dataclasses import asdict, replace
 from pathlib import Path
 from time import sleep
 from time import time as now
 
+import daily
 import gauges
 import several
+import starvation
 from aims import Aims
 from clients import Clients
 from disks import sh
@@ -105,6 +107,15 @@ def play(fleet: Fleet) -> None:
     clients.status(fleet.shore)
 
 
+def package_of(work: dict) -> tuple[type[Fleet], Callable, Callable]:
+    """The fleet of this kind of run, what plays it, and what judges its record."""
+    if work.get("is_daily"):
+        return daily.Harbour, daily.play, daily.violations
+    if work.get("more_shores") or work.get("more_tracks"):
+        return several.Coast, several.play, several.violations
+    return Fleet, play, violations
+
+
 def save(events: list[dict], path: Path) -> None:
     with lzma.open(path, "wt", preset=1) as file:
         file.writelines(json.dumps(event) + "\n" for event in events)
@@ -119,14 +130,12 @@ def read(path: Path) -> list[dict]:
 def record(options: argparse.Namespace) -> list[dict]:
     work = WORK[options.work].without(options.without.split(","))
     work = replace(work, boats=options.boats or work.boats, seconds=options.seconds or work.seconds)
-    is_several = work.more_shores or work.more_tracks
-    kind = several.Coast if is_several else Fleet
+    kind, player, _ = package_of(asdict(work))
     with a_fleet(str(options.binary.resolve()), options.seed, options.radio, work, kind) as fleet:
-        fleet.thread(several.play if is_several else play, fleet).join()
+        fleet.thread(player, fleet).join()
         fleet.over = True
         events = fleet.collect()
     print(f"The relay carried {fleet.relay.carried} datagrams and forged {fleet.relay.forged}.")
-    print(f"It delayed a datagram by {fleet.relay.worst_delay_s:.1f} s at worst.")
     print(f"Tapped: {dict(fleet.tap.counts)}")
     save(events, options.out or Path(tempfile.gettempdir(), f"{options.work}-{options.seed}.jsonl.xz"))
     if fleet.failure:
@@ -138,21 +147,14 @@ def describe(events: list[dict]) -> None:
     happened = Counter(event.get("what", event["kind"]) for event in events)
     confirmed = Counter(it["args"][0] for it in events if it["kind"] == "command" and it["rc"] == 0)
     print(f"Recorded: {dict(happened)}\nConfirmed: {dict(confirmed)}")
-    if machine := [event for event in events if event["kind"] == "machine"]:
-        load, late = (max(event[key] for event in machine) for key in ("load", "late"))
-        waits = sorted(wait for event in machine for wait in event["waits"].values())
-        print(f"The machine's load reached {load:.0f}, and this program woke up to {late} s late.")
-        print(
-            f"Daemons waited {waits[len(waits) // 2]} s of each "
-            f"second for a core, and {waits[-1]} s at worst."
-        )
+    print(starvation.describe(events))
 
 
 def judge(events: list[dict], show: int) -> bool:
     describe(events)
     breaches, work = 0, next(event["work"] for event in events if event["kind"] == "setup")
-    is_several = work.get("more_shores") or work.get("more_tracks")
-    for name, promises, cases, broken in (several.violations if is_several else violations)(events):
+    *_, verdicts = package_of(work)
+    for name, promises, cases, broken in verdicts(events):
         bare = [text for excuse, text in broken if not excuse]
         breaches += len(bare)
         state = "BROKEN" if bare else "excused" if broken else "kept" if cases else "no case"

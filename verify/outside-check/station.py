@@ -79,6 +79,9 @@ class Station:
         hooks = ["check", "activate", "stop"]
         hooks += ["health"] * work.has_health + ["activate_folder"] * (self.number % 2)
         limits = {"health_every": "1s", "health_limit": "3s", "check_limit": "10s"}
+        if work.has_moments:
+            hooks.append("may_switch")
+            limits["may_switch_limit"] = "5s"
         if work.is_rough:
             self.write("rough", "")
             limits |= {"check_limit": "8s", "activate_limit": "8s"}

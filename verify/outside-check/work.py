@@ -70,6 +70,15 @@ class Work:
     has_api: bool = False
     # How long an operator of `several` waits for a rollout before going on to the next.
     patience_s: int = 40
+    # Whether the package `daily` adds its operators, faults and checks to those of `several`.
+    is_daily: bool = False
+    # Whether most stations have a second radio, and some send other traffic on a channel.
+    has_two_radios: bool = False
+    # Whether boats have the command `may_switch`, and whether each version needs two people.
+    has_moments: bool = False
+    has_two_people: bool = False
+    # The sizes of the models that `several` publishes.
+    sizes: tuple[int, ...] = (20_000, 20_000, 200_000)
 
     def without(self, names: list[str]) -> "Work":
         """This work with some faults left out. The name `all` stands for every fault."""
@@ -154,7 +163,43 @@ UPGRADES = replace(
     patience_s=90,
     catch_up_s=480,
 )
+DAILY = replace(
+    TRACKS,
+    is_daily=True,
+    duties=("roll_back_models", "hold_boats", "hold_aboard"),
+    troubles=("partitions", "wrong_clocks"),
+    seconds=210,
+    at_once=2,
+)
 WORK = {
+    "sharing": replace(
+        DAILY,
+        has_two_radios=True,
+        mbps=2,
+        sizes=(20_000, 300_000, 800_000),
+        jobs=("by_hand_slowly",),
+        duties=("roll_back_models", "order_the_air"),
+        troubles=(*DAILY.troubles, "dead_radios"),
+    ),
+    "moments": replace(
+        DAILY,
+        has_moments=True,
+        has_two_people=True,
+        jobs=("rollout", "sick_rollout", "by_hand", "by_hand_slowly", "gated_rollout"),
+        duties=(*DAILY.duties, "waive"),
+        troubles=(*DAILY.troubles, "survey_lines"),
+    ),
+    "clocks": replace(
+        DAILY,
+        duties=(*DAILY.duties, "order_the_air"),
+        troubles=(*DAILY.troubles, "wrong_clock_at_shore"),
+    ),
+    "images": replace(
+        DAILY,
+        jobs=("rollout", "rollout", "by_hand"),
+        duties=(*DAILY.duties, "pause_and_resume", "order_the_air"),
+        shore_faults={"put_an_image_back": 1, "power_cut": 1},
+    ),
     "api": API,
     "upgrades": UPGRADES,
     "upgrades-by-api": replace(

@@ -40,8 +40,10 @@ class Coast(Fleet):
                 self.install_track(boat, track)
         if self.machines:
             self.lay_backhaul()
-        runs = {it: [boat.name for boat in (self.boats if it == "default" else gpu)] for it in self.tracks}
-        self.note("coast", shores=[it.name for it in self.shores], runs=runs, gateway=self.gateway.name)
+        self.runs = {
+            it: [boat.name for boat in (self.boats if it == "default" else gpu)] for it in self.tracks
+        }
+        self.note("coast", shores=[it.name for it in self.shores], runs=self.runs, gateway=self.gateway.name)
         if work.has_upgrades:
             slots.install_launchers(self)
             self.tracks += self.dice.sample(list(slots.FLAWS), 2)
@@ -77,7 +79,7 @@ class Coast(Fleet):
             return [slots.make_program(self, tag), "--key", self.keys[track], "--yes"]
         if track == slots.CONFIG:
             return [slots.make_config(self, tag), "--key", self.keys[track]]
-        size = self.dice.choice([20_000, 20_000, 200_000])
+        size = self.dice.choice(self.work.sizes)
         return [self.small_model(tag, size), "--key", self.keys["release"]]
 
     def install_track(self, boat: Station, track: str) -> None:

@@ -15,17 +15,7 @@ from .tokens import TokenClients
 
 
 def play(coast: Coast) -> None:
-    run = Run(coast)
-    for part in (
-        run.begin,
-        run.revert_together,
-        run.storm,
-        run.recall_alone,
-        run.recall_unsigned,
-        run.finish,
-    ):
-        if not coast.failure:
-            part()
+    Run(coast).play()
 
 
 class Run:
@@ -34,6 +24,18 @@ class Run:
         self.clients = TokenClients(coast) if self.work.has_api else TrackClients(coast)
         self.operators = Operators(coast, self.clients)
         self.faults = Mishaps(coast, self.operators)
+
+    def play(self) -> None:
+        for part in (
+            self.begin,
+            self.revert_together,
+            self.storm,
+            self.recall_alone,
+            self.recall_unsigned,
+            self.finish,
+        ):
+            if not self.coast.failure:
+                part()
 
     def wait(self, holds: Callable) -> None:
         """Gives up in silence, since the checks judge the record."""

@@ -113,7 +113,7 @@ def a_recall_that_cannot_be_signed_wakes_someone_and_follows(r: History) -> Case
 
 @check(211)
 def a_boat_that_confirmed_a_hold_takes_nothing_new(r: History) -> Cases:
-    for c in [it for it in r.commands if (it.verb, it.rc) == ("hold", 0)]:
+    for c in [it for it in r.commands if (it.verb, it.rc) == ("hold", 0) and it.at in r.coast.shores]:
         for boat in set(c.out["boats"]) - set(c.out["unconfirmed"]):
             moves = [e.t for e in r.all["log switching"] if e.at == boat and not r.has_run(boat, e)]
             for track in r.coast.runs:

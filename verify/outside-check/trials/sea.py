@@ -1,7 +1,6 @@
 """A small fleet for one trial, and the words that trials are written in."""
 
 import json
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 from time import sleep
@@ -9,9 +8,9 @@ from time import time as now
 from typing import Any
 
 from clients import Clients
-from disks import sh
 from faults import Faults
 from fleet import Fleet
+from shim import shimmed
 from station import Station
 
 TRIALS: dict[str, tuple[Callable, tuple[int, ...], int]] = {}
@@ -130,9 +129,6 @@ class Sea:
         self.faults.terminate(station)
 
     def shim(self, stations: list[Station]) -> None:
-        library = f"{self.fleet.folder}/shim.so"
-        sh(f"cc -shared -fPIC -o {library} {Path(__file__).with_name('shim.c')} -ldl")
-        # The shim knows the daemon by its name, and would do nothing to a program that is called otherwise.
-        program = shutil.copy(self.fleet.binary, f"{self.fleet.folder}/driftnet")
+        program = shimmed(self.fleet)
         for station in stations:
-            self.restart(station, "env", f"LD_PRELOAD={library}", program)
+            self.restart(station, *program)

@@ -1,10 +1,13 @@
 // Preloaded into a daemon. While its folder has a file `slow-disk`, files are read at 250 kB a second and a sync takes
 // a second and a half. A file `clock` holds the seconds that are added to the wall clock. Reads fail on any file
-// whose path contains the line in `bad-reads`.
+// whose path contains the line in `bad-reads`. If BOOT_ID names a file, that is read in place of the kernel's boot ID.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <time.h>
@@ -49,6 +52,15 @@ ssize_t pread64(int fd, void *to, size_t size, off64_t at) {
 }
 int fsync(int fd) { return sync_slowly(fd); }
 int fdatasync(int fd) { return sync_slowly(fd); }
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
+    va_end(rest);
+    if (getenv("BOOT_ID") && !strcmp(path, "/proc/sys/kernel/random/boot_id")) path = getenv("BOOT_ID");
+    return REAL(open64)(path, flags, mode);
+}
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = REAL(clock_gettime)(clock, time);
