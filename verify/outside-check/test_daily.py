@@ -240,6 +240,7 @@ class History(Case):
     def test_what_the_history_says_a_boat_ran_it_ran(self):
         check = history_checks.what_the_history_says_a_boat_ran_it_ran
         self.keeps(check, self.answer(self.TWO, *self.ONES))
+        self.keeps(check, self.answer(span("running", 2, (None, 300), (None, 300))))
         self.breaks(check, self.answer(self.TWO | {"digest": "d3"}))
         self.breaks(check, self.answer(self.TWO | {"ended": moments(210, 217)}))
         self.breaks(check, self.answer(span("running", 2, (300, 310), (302, 312))))

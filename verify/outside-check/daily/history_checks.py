@@ -21,7 +21,7 @@ def read_span(span: dict) -> Event:
     """It surely lasted from `surely[0]` to `surely[1]`, and may have for all of `perhaps`."""
     e = Event(**span)
     e.perhaps = seconds(e.began["earliest"], -math.inf), seconds(e.ended["latest"], math.inf)
-    e.surely = seconds(e.began["latest"], -math.inf), seconds(e.ended["earliest"], math.inf)
+    e.surely = seconds(e.began["latest"], math.inf), seconds(e.ended["earliest"], -math.inf)
     return e
 
 

@@ -24,14 +24,14 @@ def confirmed_holds(r: Logbook) -> list[tuple[Event, str]]:
 
 @check(50, 52, 211, 313)
 def no_clock_or_reboot_shortens_a_hold(r: Logbook) -> Cases:
-    """Shore's hold lets a load that has begun finish. The crew's is refused then."""
+    """Shore's hold covers every track, and lets a load that has begun finish. The crew's covers one."""
     for c, boat in confirmed_holds(r):
         end = c.t + HOLD_S - SLACK
         for view in r.seen(boat, c.end, end):
             left = view.out["held_for_s"] or 0
             yield view.end + left + SLACK >= end, f"{boat} had {left} s left at {r.when(view.t)}: {r.said(c)}"
         since = c.end + SLACK * (c.at == "shore")
-        for track in r.coast.runs:
+        for track in r.coast.runs if c.at == "shore" else [c.track]:
             early = [r.loaded(new) for _, new in r.moves(boat, track) if since < new.began < end]
             yield not early, f"{early}, after {r.said(c)}"
 
