@@ -267,15 +267,17 @@ class History(Case):
         self.breaks(check, self.answer(version=2))
         self.ignores(check, self.answer(version=2, known_until=90))
 
-    def test_the_history_ends_with_every_load(self):
+    def test_the_history_leaves_out_no_load(self):
         check, gap = (
-            history_checks.the_history_ends_with_every_load,
+            history_checks.the_history_leaves_out_no_load,
             span("unknown", None, (97, 104), (197, 204)),
         )
         self.keeps(check, self.answer(self.TWO, *self.ONES, is_last=True))
         self.breaks(check, self.answer(*self.ONES, is_last=True))
         self.breaks(check, self.answer(gap, *self.ONES, is_last=True))
         self.keeps(check, self.answer(gap, *self.ONES, is_last=True).fault(101, 199, "down", "b0"))
+        self.keeps(check, self.answer(gap, *self.ONES, is_last=True, known_until=97))
+        self.breaks(check, self.answer(*self.ONES[:1], is_last=True, known_until=97))
         self.breaks(check, self.answer(is_last=True, rc=1))
 
 

@@ -25,6 +25,7 @@ __all__ = [
 # These need shore's whole log. A lone shore that is put back from an image has lost a part of it.
 NEED_THE_WHOLE_LOG = (
     shore_checks.no_shore_loses_a_confirmed_order,
+    shore_checks.the_shores_end_with_one_log,
     shore_checks.the_log_has_orders_in_the_order_of_their_answers,
 )
 

@@ -91,18 +91,20 @@ def the_history_of_a_version_names_each_boat_that_ran_it(r: Logbook) -> Cases:
 
 
 @check(381, 382)
-def the_history_ends_with_every_load(r: Logbook) -> Cases:
-    """No boat loses a disk in these runs, so a gap will not do. A load that a fault cut short is unsure."""
+def the_history_leaves_out_no_load(r: Logbook) -> Cases:
+    """No boat loses a disk in these runs, so a gap will not do, unless a fault cut the load short. No time
+    is promised for a journal to arrive, so a load that shore has not heard of may be unknown too."""
     last = [(c, boat, spans) for c, boat, spans in answers(r) if c.is_last]
     for c in [it for it in r.given("history") if it.is_last]:
         yield c.rc == 0, f"{r.said(c)}: {c.err}"
     for c, boat, spans in last:
         for load in [it for it in r.detector(boat["boat"], c.track) if it.tag != "none"]:
-            is_cut_short = bool(r.faults([load.at], load.began, load.t + CONFIRM_S))
+            may_lack = bool(r.faults([load.at], load.began, load.t + CONFIRM_S))
             end = r.after(load.at, load.t, CONFIRM_S)
+            may_lack |= end > seconds(boat["known_until"], -math.inf)
             near = [it for it in spans if it.perhaps[0] <= end and load.t - SLACK <= it.perhaps[1]]
             is_told = any(
-                admits(it, load.asked) if is_cut_short else load.asked in (it.version, *it.may_have)
+                admits(it, load.asked) if may_lack else load.asked in (it.version, *it.may_have)
                 for it in near
             )
             yield is_told, f"{r.loaded(load)}, and {r.said(c)} lacks that"

@@ -29,11 +29,14 @@ class Logbook(History):
         for c in [it for it in self.commands if it.verb in ("approve", "waive")]:
             c.release = (c.track, int(c.args[1]))
         # Every entry that shore ever made, also those that an image took away.
-        self.made = [read_entry(e.entry) for e in self.all["log audit"]]
-        for entry in [*self.entries.values(), *self.made]:
+        made = [*self.entries.values(), *(read_entry(e.entry) for e in self.all["log audit"])]
+        for entry in made:
             entry.unix_s = true_time(entry.unix_s, self.setup.t)
+        self.made = sorted(
+            {(e.unix_s, e.serial, e.action): e for e in made}.values(), key=lambda e: (e.unix_s, e.serial)
+        )
         if self.all["image"]:
-            self.log = sorted([*self.log, *self.made], key=lambda it: (it.unix_s, it.serial))
+            self.log = self.made
 
     def given(self, *words: str) -> list[Event]:
         """The commands that begin with these words."""

@@ -43,21 +43,7 @@ class DailyRun(Run):
 
     def finish(self) -> None:
         super().finish()
-        self.wait(self.has_every_journal)
         for track in self.coast.tracks:
             self.operators.order(track, "history", is_last=True)
         for boat in self.coast.boats:
             self.clients.run(boat, "status", is_final=True)
-
-    def has_every_journal(self) -> bool:
-        """Whether shore's history has each boat on the last release of each track."""
-        for track in self.coast.tracks:
-            answer = self.operators.order(track, "history", "--version", self.operators.newest[track])
-            if answer["rc"] != 0:
-                return False
-            ran = [
-                it for it in answer["out"]["boats"] if any(span["state"] == "running" for span in it["spans"])
-            ]
-            if len(ran) < len(self.coast.runs[track]):
-                return False
-        return True

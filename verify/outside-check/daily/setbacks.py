@@ -1,7 +1,6 @@
 """What goes wrong with clocks, radios, safe moments and shore's disks."""
 
 import os
-import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -131,8 +130,9 @@ class Setbacks(Mishaps):
         for place in shore.places:
             self.unmount(shore, place)
         shore.snapshots = [({place: place.copy(0) for place in shore.places}, now())]
+        # Shore knows a copy of these by its time of birth, which an image keeps, and so does a link.
         for name in BESIDE_THE_CONFIG:
-            shutil.copy(f"{shore.folder}/{name}", f"{shore.folder}/{name}.old")
+            os.link(f"{shore.folder}/{name}", f"{shore.folder}/{name}.old")
         for place in shore.places:
             place.mount()
 
@@ -144,7 +144,8 @@ class Setbacks(Mishaps):
                 place.replace(image)
                 place.mount()
             for name in BESIDE_THE_CONFIG:
-                os.replace(f"{shore.folder}/{name}.old", f"{shore.folder}/{name}")
+                os.remove(f"{shore.folder}/{name}")
+                os.rename(f"{shore.folder}/{name}.old", f"{shore.folder}/{name}")
             self.coast.note("image", taken=taken)
             self.boot(shore)
 

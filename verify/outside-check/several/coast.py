@@ -40,10 +40,8 @@ class Coast(Fleet):
                 self.install_track(boat, track)
         if self.machines:
             self.lay_backhaul()
-        self.runs = {
-            it: [boat.name for boat in (self.boats if it == "default" else gpu)] for it in self.tracks
-        }
-        self.note("coast", shores=[it.name for it in self.shores], runs=self.runs, gateway=self.gateway.name)
+        runs = {it: [boat.name for boat in (self.boats if it == "default" else gpu)] for it in self.tracks}
+        self.note("coast", shores=[it.name for it in self.shores], runs=runs, gateway=self.gateway.name)
         if work.has_upgrades:
             slots.install_launchers(self)
             self.tracks += self.dice.sample(list(slots.FLAWS), 2)
