@@ -130,6 +130,10 @@ class Faults:
             self.unmount(station, place)
         if station.role == "boat":
             sleep(0.3)
+            # A deputy outlives its daemon, and would run `stop` on a computer that has since lost its power.
+            for pid in station.leftovers():
+                with suppress(OSError):
+                    os.kill(pid, signal.SIGKILL)
             for detector in [".", *self.fleet.work.more_tracks]:
                 with open(f"{station.folder}/{detector}/loads", "a") as loads:
                     loads.write(f"{now()} 0 {now()} power 0 none -\n")

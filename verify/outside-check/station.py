@@ -106,6 +106,17 @@ class Station:
                 pids += map(int, Path(children).read_text().split())
         return pids
 
+    def leftovers(self) -> list[int]:
+        """What the station's daemons have left in its folder: deputies, supervisors and their commands."""
+        pids = []
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with suppress(OSError):
+                if Path(os.readlink(f"/proc/{pid}/cwd")).is_relative_to(self.folder):
+                    # The operators' commands are children of this program.
+                    parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1]
+                    pids += [int(pid)] * (int(parent) != os.getpid())
+        return pids
+
     def has_a_command_running(self) -> bool:
         """Whether the detector's latest command is still alive. Process numbers are reused, so the folder
         must match."""
