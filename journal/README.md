@@ -39,7 +39,7 @@ The sections below list every entry by the time at which it was written, includi
 | **On the air and the backhaul** | [what crosses a slow backhaul, and in what order](314-what-crosses-a-slow-backhaul.md) · [the search for a model crosses the backhaul](315-the-search-crosses-the-backhaul.md) · [a release is remembered while it is some boat's newest](316-releases-in-service.md) · [a capped boat visits a schedule that keeps another cap](329-a-capped-boat-visits-other-schedules.md) · [one account for the radio (undone)](330-one-account-for-the-radio.md) · [one account for the radio, again](354-one-account-for-the-radio-again.md) · [a station stays on its radio](480-a-station-stays-on-its-radio.md) · [the radio apart from the station](490-the-radio-apart-from-the-station.md) · [several radios for a station](600-several-radios-for-a-station.md) · [stripes](601-stripes.md) · [a further radio must not slow a delivery](660-a-further-radio-must-not-slow-a-delivery.md) · [two copies over all radios](661-two-copies-over-all-radios.md) · [where the seconds go on several radios](662-where-the-seconds-go-on-several-radios.md) · [a relay's licence was drowned](663-a-relays-licence-was-drowned.md) · [a timetable from shore](670-a-timetable-from-shore.md) · [why a slow backhaul was quicker](671-why-a-slow-backhaul-was-quicker.md) · [the main job with the timetable](672-the-main-job-with-the-timetable.md) |
 | **The root** | [voided stages](430-shore-signs-voided-stages-again.md) · [a split is prevented, or noticed](431-a-split-is-prevented-and-noticed.md) · [a random number in a fleet's identity](432-a-random-number-in-the-fleets-identity.md) · [a trial's limits](433-a-trial-is-timed-by-the-radio-it-runs-on.md) · [crossing between branches](434-crossing-between-branches.md) · [what was left of a split](531-what-was-left-of-a-split.md) |
 | **Models** | [what `fit` measures](290-what-fit-measures.md) · [frozen weights](291-frozen-weights-under-factors.md) · [files in the log](292-files-in-the-log.md) · [withdrawn releases](285-what-a-rotation-leaves-of-a-withdrawn-release.md) · [secrets](461-secrets-and-what-is-left-out.md) · [ruined weights](462-ruined-weights.md) |
-| **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) · [are those changed tests as strict?](364-are-the-third-changed-tests-as-strict.md) · [the cost on real daemons](390-what-the-fixes-cost-on-real-daemons.md) · [tests that assumed an order](391-tests-that-assumed-an-order.md) · [are the last changed tests as strict?](392-are-the-last-changed-tests-as-strict.md) · [what all the fixes cost](393-what-all-the-fixes-cost.md) · [the tests that changed after 0.3.0](510-are-the-changed-tests-as-strict.md) · [a steady CI, and the tests that it changed](551-a-steady-ci.md) |
+| **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) · [are those changed tests as strict?](364-are-the-third-changed-tests-as-strict.md) · [the cost on real daemons](390-what-the-fixes-cost-on-real-daemons.md) · [tests that assumed an order](391-tests-that-assumed-an-order.md) · [are the last changed tests as strict?](392-are-the-last-changed-tests-as-strict.md) · [what all the fixes cost](393-what-all-the-fixes-cost.md) · [the tests that changed after 0.3.0](510-are-the-changed-tests-as-strict.md) · [a steady CI, and the tests that it changed](551-a-steady-ci.md) · [the outside check learns daily work](750-the-outside-check-learns-daily-work.md) |
 | **The cap, and links** | [one account, with a limit that varies](560-one-account-with-a-limit-that-varies.md) · [a short queue on links](561-a-short-queue-on-links.md) · [the cap's slow cases](562-the-caps-slow-cases.md) |
 | **The lab's air** | [degrees, and boats out of reach](500-degrees-and-boats-out-of-reach.md) · [other traffic](501-other-traffic-in-the-lab.md) · [against ns-3](502-other-traffic-against-ns-3.md) · [room for other traffic](570-room-for-other-traffic.md) · [what yielding got wrong](630-what-yielding-got-wrong.md) · [rounds for the worst link](631-rounds-for-the-worst-link.md) |
 | **Orders and the cap** | [an order about the air](650-an-order-about-the-air.md) · [many probes, and a slow visit](651-many-probes-and-a-slow-visit.md) |

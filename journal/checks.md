@@ -973,3 +973,21 @@ Someone who wrote none of them tried these for 25 minutes, on one to five real b
 
 370 certain answers of the history were right, through kills, freezes, cuts and a restored folder. Waivers, a rollback during the asking, and a pause across restarts and restores held.
 Several shores, rotations, wrong clocks, an overflow, the dashboard, the lease on all the air, and the rule of two people were not tried.
+
+## Daily work
+
+[Entry 750](750-the-outside-check-learns-daily-work.md) tells how the check learnt the promises that came after 0.3.0. These runs were made while it did, on the optimised program of 8ca3d8cd, and none twice.
+They shared eight cores with other tests of real daemons, and **every one was starved**, so they show little either way. "Starved" gives the seconds of that, and the relay's worst delay.
+
+| Seed | Kind | Starved | Result |
+|---|---|---|---|
+| 10001, 10002, 10003, 10004 | `disks`, `rollouts`, `api`, `upgrades` | Throughout | **No verdict.** The machine's load was near 2,000. We ended them after 18 minutes, and they left no record. |
+| 10006 | `sharing` | 368 of 589 s, 14 s | **Broken:** a boat had its two models 30.2 and 31.6 s after a start, where the check allows 30. Its first `activate` began after 27 s. |
+| 10007 | `moments` | 323 of 475 s, 16 s | **Broken:** a boat had no model for 34 s after a start, and one needless stop (a deputy). |
+| 10008 | `images` | 388 of 755 s, 9 s | **Broken:** one needless stop (a deputy). Its images never needed the checkpoint. |
+| 10009 | `clocks` | 264 s, 27 s | **Broken:** one needless stop (a deputy). |
+| 10010 | `images` | 207 s, 5 s | **Broken:** one needless stop (a deputy). |
+| 10011 | `sharing` | 354 s, 35 s | All kept |
+
+"A deputy" marks a stop that came 20 s after a rollback, from a deputy that had lived through the check's power cut. That was the check's fault, and is corrected for the later seeds.
+The records of 10006 to 10008 were judged again after three errors in the new checks had been corrected, which entry 750 lists. None of the new checks then found a breach.
