@@ -13,6 +13,8 @@ pub struct Fleet {
     pub boats: usize,
     /// More boats, to be captured. The others are connected without them.
     pub pirates: usize,
+    /// Hulls that are on the roster only to carry a clone, and so never speak in their own names.
+    pub spare_hulls: usize,
     /// In kB.
     pub deltas: Range<u64>,
     /// In kB.
@@ -72,6 +74,7 @@ impl Fleet {
         Self {
             boats,
             pirates,
+            spare_hulls: 0,
             deltas,
             model,
             kind,

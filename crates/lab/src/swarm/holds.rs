@@ -10,9 +10,9 @@ use crate::seed::Dice;
 /// A hold, or a jump, comes before one event in so many.
 const ONE_IN: u32 = 5;
 
-pub fn add_holds(scenario: &str, mut dice: Dice) -> String {
+pub fn add_holds(scenario: &str, percent_held_back: u8, mut dice: Dice) -> String {
     let held_back = format!(
-        "stages = [50, 100], hold_back = {{ percent = 25, for = '{}' }}",
+        "stages = [50, 100], hold_back = {{ percent = {percent_held_back}, for = '{}' }}",
         pick(&mut dice, &["1m", "4m"])
     );
     let add = || {

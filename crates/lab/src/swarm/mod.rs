@@ -59,6 +59,9 @@ pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const MIXED: u64 = 3_000_000_000;
 /// Each seed from this one on may also draw other traffic.
 pub const MIXED_IN_TRAFFIC: u64 = 5_000_000_000;
+/// Each seed from this one on may also draw further radios, gates, `may_switch`, two people, an old image of shore, and a
+/// clock that is always right. So it may cross any feature with any other.
+pub const TOGETHER: u64 = 10_000_000_000;
 /// These seeds mix as [`MIXED`] does, but shore's clock is always right, so that every time in its history can be checked.
 pub const DATED: Range<u64> = 300_000_000..400_000_000;
 /// These seeds draw a long history, and an island behind a gateway.
@@ -84,7 +87,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
     /// The first of them
-    #[arg(long, default_value_t = MIXED_IN_TRAFFIC)]
+    #[arg(long, default_value_t = TOGETHER)]
     from: u64,
     /// How many to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
@@ -150,7 +153,8 @@ fn later_tactic(seed: u64) -> Option<Tactic> {
 /// Puts whatever events `draw` gives before each event up to the end of the faults, and `last` after that.
 fn before_the_calm(scenario: &str, mut draw: impl FnMut() -> Option<String>, last: &str) -> String {
     let lines: Vec<_> = scenario.split_inclusive('\n').collect();
-    let ends_the_faults = |line: &&str| line.contains("'destroy'") || line.contains("['all', 'shore']");
+    let endings = ["'destroy'", "['all', 'shore']", "['all', 'shores']"];
+    let ends_the_faults = |line: &&str| endings.iter().any(|ending| line.contains(ending));
     let last_fault = lines.iter().rposition(ends_the_faults).expect("every story ends its faults");
     let (faulty, calm) = lines.split_at(last_fault + 1);
     let mut text = String::new();
@@ -176,10 +180,14 @@ impl Draw {
         let is_mixed = seed >= MIXED || MOMENTS.contains(&seed) || DATED.contains(&seed);
         let mixes_in = |part, one_in| is_mixed && dice(seed, part, 1).random_ratio(1, one_in);
         let crosses = |part| AIR_ORDERS.contains(&seed) && dice(seed, part, 2).random_ratio(1, 4);
+        let joins = |part, one_in| seed >= TOGETHER && dice(seed, part, 3).random_ratio(1, one_in);
+        let has_clone = mixes_in("swarm's clone", 4);
+        // The earlier seeds keep their stories, though a few of those wait in vain for the clone's hull.
+        fleet.spare_hulls = usize::from(has_clone && seed >= TOGETHER);
         let story =
             if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) || crosses("swarm's shores") {
                 shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
-            } else if IMAGES.contains(&seed) {
+            } else if IMAGES.contains(&seed) || joins("swarm's images", 6) {
                 images::tell(&mut fleet, dice(seed, "swarm's images", 0))
             } else if LONG.contains(&seed) {
                 history::tell(&mut fleet, dice(seed, "swarm's history", 0))
@@ -196,13 +204,14 @@ impl Draw {
         if SHARED_AIR.contains(&seed)
             || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's other traffic", 4)
             || crosses("swarm's other traffic")
+            || joins("swarm's other traffic", 5)
         {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
         }
-        if GATES.contains(&seed) {
+        if GATES.contains(&seed) || scenario.contains("other_traffic") && joins("swarm's gates", 2) {
             scenario = gates::add(&scenario, dice(seed, "swarm's gates", 0));
         }
-        if SEVERAL_RADIOS.contains(&seed) || crosses("swarm's radios") {
+        if SEVERAL_RADIOS.contains(&seed) || crosses("swarm's radios") || joins("swarm's radios", 3) {
             scenario = radios::add(&scenario, dice(seed, "swarm's radios", 0));
         }
         if TRACKS.contains(&seed)
@@ -215,23 +224,28 @@ impl Draw {
         if mixes_in("swarm's copied folders", 3) {
             scenario = copies::add_copied_folders(&scenario, boats, dice(seed, "swarm's copied folders", 0));
         }
-        if mixes_in("swarm's clone", 4) {
+        if has_clone {
             scenario = copies::add_clone(&scenario, boats, &mut positions, dice(seed, "swarm's clone", 0));
         }
         if mixes_in("swarm's weather", 2) {
             scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));
         }
         if mixes_in("swarm's holds", 2) {
-            scenario = holds::add_holds(&scenario, dice(seed, "swarm's holds", 0));
+            // Shore refuses to hold back over a fifth of the fleet, so the earlier seeds only try to.
+            let held_back = if seed >= TOGETHER { 20 } else { 25 };
+            scenario = holds::add_holds(&scenario, held_back, dice(seed, "swarm's holds", 0));
         }
-        if DATED.contains(&seed) {
+        if DATED.contains(&seed) || joins("swarm's true clock", 3) {
             scenario = scenario.replace("[fleet]\n", "[fleet]\nshore_keeps_time = true\n");
         } else if mixes_in("swarm's clocks", 2) {
             let names = positions.lines().filter_map(|row| row.split(',').next());
             let shores = Vec::from_iter(names.filter(|name| name.starts_with("shore")));
             scenario = holds::add_jumps(&scenario, &shores, dice(seed, "swarm's clocks", 0));
         }
-        if MOMENTS.contains(&seed) || DATED.contains(&seed) && mixes_in("swarm's moments", 4) {
+        if MOMENTS.contains(&seed)
+            || DATED.contains(&seed) && mixes_in("swarm's moments", 4)
+            || joins("swarm's moments", 3)
+        {
             scenario = moments::add(&scenario, dice(seed, "swarm's moments", 0));
         }
         if AIR_ORDERS.contains(&seed)
@@ -239,7 +253,7 @@ impl Draw {
         {
             scenario = air_orders::add(&scenario, dice(seed, "swarm's orders about the air", 0));
         }
-        if TWO_PEOPLE.contains(&seed) {
+        if TWO_PEOPLE.contains(&seed) || joins("swarm's approvals", 4) {
             scenario = approvals::add(&scenario, dice(seed, "swarm's approvals", 0));
         }
         Self { seed, scenario, positions }

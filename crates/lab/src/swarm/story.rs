@@ -223,7 +223,8 @@ impl Story<'_> {
     /// A shore that has lost its past waits for most boats, and the honest ones may be no more than half.
     fn needs_the_operators_word(&self) -> bool {
         let befell_shore = |fault| self.events.contains(&format!("'{fault}', boats = 'shore'"));
-        self.fleet.pirates >= self.fleet.boats && ["wipe", "restore"].into_iter().any(befell_shore)
+        self.fleet.pirates + self.fleet.spare_hulls >= self.fleet.boats
+            && ["wipe", "restore"].into_iter().any(befell_shore)
     }
 
     /// One more release, which every boat must come to run whatever the lab makes of the others.
