@@ -12,7 +12,7 @@ use std::{cmp::Reverse, time::Duration};
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, Trust, Version, role};
-use driftnet_store::{Job, Reading};
+use driftnet_store::{Contents, Job, Mark, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::AnswerTimer;
@@ -40,6 +40,9 @@ struct TakenHold {
     /// Those bytes date from a switch, and so lack the version that it ended on.
     lacks_version: bool,
     began_on: Option<Version>,
+    /// A newer version that the data folder has noted a load of since it saved the hold. A full disk takes that mark, but not
+    /// the end of the hold, which must not then send the boat back.
+    moved_to: Option<Version>,
     /// The order has come in this run, and no place is known to have had it before.
     is_new: bool,
     is_in_force: bool,
@@ -62,9 +65,21 @@ impl HoldOrder {
 
 impl ShoreHold {
     /// Takes up what an earlier run saved in the data folder.
-    pub fn resume(now: Time, trust: &Trust, saved: &Reading<Bytes>) -> Self {
-        let taken = match saved.clone().parse(|bytes| decode(&bytes)) {
-            Reading::Found(copy) => TakenHold::resumed(now, copy, Some(copy.0)),
+    pub fn resume(now: Time, trust: &Trust, contents: &Contents) -> Self {
+        let taken = match contents.hold.clone().parse(|bytes| decode(&bytes)) {
+            Reading::Found(copy @ (order, _, began_on)) => {
+                let loaded = contents
+                    .marks
+                    .iter()
+                    .rfind(|(it, mark)| *mark == Mark::Loaded && !contents.must_not_run(it));
+                let moved_to =
+                    loaded.map(|(it, _)| it.version).filter(|&it| began_on.is_some_and(|on| it > on));
+                TakenHold {
+                    moved_to,
+                    began_on: moved_to.or(began_on),
+                    ..TakenHold::resumed(now, copy, Some(order))
+                }
+            }
             Reading::Absent => return Self(None),
             Reading::Unknown(_) => {
                 let length_s = timers::UNREADABLE_HOLD.as_secs() as u32;
@@ -94,7 +109,10 @@ impl ShoreHold {
     /// taken for a new one.
     pub fn recall(&mut self, now: Time, trust: &Trust, saved: &Bytes) -> bool {
         let Some(copy) = decode(saved) else { return false };
-        let copy = TakenHold::resumed(now, copy, None);
+        let mut copy = TakenHold::resumed(now, copy, None);
+        if let Some(own) = self.0.as_ref().filter(|own| own.order == copy.order) {
+            (copy.moved_to, copy.began_on) = (own.moved_to, own.moved_to.or(copy.began_on));
+        }
         if let Some(own) = self.0.as_mut().filter(|own| own.is_new && own.order == copy.order) {
             (own.is_new, own.began_on, own.save_at) = (false, copy.began_on, now);
             own.ends_at = own.ends_at.min(copy.ends_at);
@@ -249,6 +267,7 @@ impl TakenHold {
             bytes: None,
             lacks_version: false,
             began_on: None,
+            moved_to: None,
             is_new: false,
             is_in_force: false,
             answer_timer: AnswerTimer::default(),

@@ -27,7 +27,7 @@ pub fn heed_saved_holds(contents: &mut Contents, boat: BoatId, crews_hold: impl 
     let in_record = contents.service.iter().flat_map(|settled| &settled.record.hold);
     in_record.for_each(|saved| on_the_boat.recall(now, trust, saved));
     let resume = |of_track: &Contents| {
-        let mut hold = ShoreHold::resume(now, trust, &of_track.hold);
+        let mut hold = ShoreHold::resume(now, trust, of_track);
         for entry in &contents.holds_in_second {
             if let Kept::Hold(track, saved, of) = entry
                 && (*track, *of) == (of_track.factory.track(), boat)

@@ -129,7 +129,7 @@ impl Track {
             builder: Builder::new(now, &interface.radio, &contents.loose_blocks),
             search: Search::default(),
             activator,
-            shore_hold: ShoreHold::resume(now, ledger.trust(), &contents.hold),
+            shore_hold: ShoreHold::resume(now, ledger.trust(), contents),
             shores_hold_is_beginning: false,
             hold_began_on: None,
             lease_began_on: None,
