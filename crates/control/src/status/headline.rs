@@ -80,6 +80,7 @@ fn logged_progress(facts: &Facts) -> Option<String> {
     };
     let mode = match (paused, plan.gate) {
         (true, _) => "is paused",
+        _ if fleet.unapproved.iter().any(|it| it.version == *version) => "waits for approval",
         (false, true) => "waits for `promote` after each stage",
         (false, false) => "runs by itself",
     };

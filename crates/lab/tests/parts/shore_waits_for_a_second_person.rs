@@ -4,7 +4,7 @@ use driftnet_release::TrackName;
 use driftnet_shore::Order;
 
 use crate::{
-    sea::plan,
+    sea::{Sea, plan, sick},
     shore_alone::*,
     three_shores::{ALL, FIRST, Reach, ThreeShores, hold},
 };
@@ -25,6 +25,15 @@ fn shore_takes_no_step_with_a_rollout_from_before_the_rule_until_it_is_approved(
     shore.node.order_as(shore.time(), TrackName::DEFAULT, approval, Some("token ana".into()));
     shore.wait(30);
     assert!(shore.percent() == 10.0 && shore.view().unapproved.is_empty());
+}
+
+/// The verdict must not wait for more canaries, which shore may no longer draw.
+#[test]
+fn but_it_recalls_that_release_if_its_only_canary_is_sick() {
+    let mut sea = Sea::rolling_out(plan(&[0.5, 100.0]));
+    sea.order(Order::RequireTwoPeople(true));
+    assert_eq!(sea.canaries().len(), 1);
+    assert!(sea.recalls(600, sick(|_| true)) && sea.shore.cohorts.len() == 1, "{}", sea.story());
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! What shore knows of one track.
 
 use driftnet_node::Ledger;
-use driftnet_release::{BoatId, Content, Record, Roster, TrackName, Verified, Version};
+use driftnet_release::{BoatId, Content, Record, Release, Roster, TrackName, Verified, Version};
 
 use super::{Conclusion, Context};
 use crate::{
     log::{AuditAction, State},
+    orders::Rollout,
     reports::ReportTable,
 };
 
@@ -43,8 +44,25 @@ impl<'a> TrackFacts<'a> {
             .find(|it| matches!(&it.content, Content::Rollback(rollback) if rollback.forbids(release)))
     }
 
+    /// Whether the rule of two people lets shore follow the version's plan.
+    pub fn may_go_on(self, version: Version) -> bool {
+        let approvals = &self.cx.state.approvals;
+        let is_approved = |release| approvals.approved_digest(self.name, version) == Some(&digest(release));
+        !approvals.are_required || self.ledger.release(version).is_some_and(is_approved)
+    }
+
+    /// Whether shore may sign further stages of the rollout without anyone's word.
+    pub fn may_widen(self, rollout: &Rollout) -> bool {
+        !rollout.paused && !rollout.plan.gate && self.may_go_on(rollout.version)
+    }
+
     pub fn is_cloned(self, boat: BoatId) -> bool {
         let logged = &self.cx.state.clones;
         logged.standing.contains(&boat) || logged.ended_since(self.reports.clones()).any(|it| it == boat)
     }
+}
+
+/// What an approval names a release's model by.
+pub(crate) fn digest(release: &Release) -> String {
+    release.model.index.to_string()
 }

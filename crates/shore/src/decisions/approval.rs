@@ -6,7 +6,7 @@
 use driftnet_release::{Release, Version};
 
 use crate::{
-    context::TrackFacts,
+    context::{TrackFacts, digest},
     desk::Pending,
     orders::{Caller, Order, Refusal, Role, Shown, Staging, published},
     rollout,
@@ -42,7 +42,7 @@ pub(crate) fn check(
         Order::Begin(version, ref order) => {
             published(track.ledger, version)?;
             let approved =
-                rollout::under_way(track).filter(|it| it.version == version && may_go_on(track, version));
+                rollout::under_way(track).filter(|it| it.version == version && track.may_go_on(version));
             let Some(approved) = approved else { return refuse(format!("version {version}"), version) };
             match rollout::settings_after(track, version, &order.named(), &order.picks)?
                 .is_within(&approved.plan)
@@ -55,20 +55,13 @@ pub(crate) fn check(
             }
         }
         Order::Promote(version) | Order::PromoteAsShown(Shown { version, .. }) => {
-            match may_go_on(track, version) {
+            match track.may_go_on(version) {
                 true => check_is_second(track, version, caller),
                 false => refuse(format!("version {version}"), version),
             }
         }
         _ => Ok(()),
     }
-}
-
-/// Whether the rule lets shore follow the version's plan.
-pub(crate) fn may_go_on(track: TrackFacts, version: Version) -> bool {
-    let approvals = &track.cx.state.approvals;
-    let is_approved = |release| approvals.approved_digest(track.name, version) == Some(&digest(release));
-    !approvals.are_required || track.ledger.release(version).is_some_and(is_approved)
 }
 
 /// The newest versions that go no further until they are approved, newest first.
@@ -80,7 +73,7 @@ pub(crate) fn awaited(track: TrackFacts) -> Vec<Unapproved> {
     let on_trial = track.ledger.on_trial().map_or(Version::FACTORY, |(it, _)| it.version);
     let waits = |release: &&Release| match track.state.rollout().filter(|it| it.version == release.version) {
         Some(rollout) => {
-            !may_go_on(track, release.version)
+            !track.may_go_on(release.version)
                 && rollout.percent_after(track.ledger.staged_percent(release)).is_some()
         }
         None => release.version > on_trial,
@@ -91,10 +84,6 @@ pub(crate) fn awaited(track: TrackFacts) -> Vec<Unapproved> {
         publishers: approvals.publishers(track.name, release.version).cloned().collect(),
     };
     track.ledger.live().filter(waits).take(MOST_SHOWN).map(shown).collect()
-}
-
-fn digest(release: &Release) -> String {
-    release.model.index.to_string()
 }
 
 fn digest_named(release: &Release, named: &str) -> Result<String, Refusal> {

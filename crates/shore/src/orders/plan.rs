@@ -191,11 +191,6 @@ impl Step {
 }
 
 impl Rollout {
-    /// Whether shore may sign further stages without the operator.
-    pub(crate) fn runs_itself(&self) -> bool {
-        !self.paused && !self.plan.gate
-    }
-
     /// The share of the planned stage that follows `percent`.
     pub(crate) fn percent_after(&self, percent: f64) -> Option<f64> {
         self.plan.stages.iter().copied().find(|&stage| stage > percent)

@@ -48,7 +48,7 @@ impl Judging {
             verdict::Verdict::Promote if rollout.percent_after(stage.percent).is_none() => {
                 (!trial.alerts_since_it_passed()).then_some(Move::End(Ending::Complete))
             }
-            _ if !rollout.runs_itself() || rollout.percent_after(stage.percent).is_none() => None,
+            _ if !track.may_widen(rollout) || rollout.percent_after(stage.percent).is_none() => None,
             // A verdict from before a `resume` may rest on old reports.
             _ if trial.prospect.next_percent.is_none() => Some(Move::LookAgain),
             verdict::Verdict::Promote => step_after(track, stage.percent).map(Move::Sign),

@@ -191,9 +191,9 @@ impl Judging {
         };
         let rollout = track.state.rollout().filter(|it| it.version == release.version);
         let next_percent =
-            rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
+            rollout.filter(|it| track.may_widen(it)).and_then(|it| it.percent_after(stage.percent));
         let is_gated =
-            rollout.is_some_and(|it| !it.runs_itself() && it.percent_after(stage.percent).is_some());
+            rollout.is_some_and(|it| !track.may_widen(it) && it.percent_after(stage.percent).is_some());
         let in_transit_until = if is_in_transit(track, release, roster) {
             track.cx.verdict_clock()
         } else {

@@ -8,7 +8,6 @@ use crate::{
     air_orders,
     backhaul::Body,
     cluster::Cluster,
-    decisions::approval,
     lists,
     log::{AuditAction, Author, Proposal},
     orders::{Refusal, Step, rollback},
@@ -198,7 +197,7 @@ impl Shore {
         let version = rollout.version;
         match self.tracks[name].judging.next_move(self.facts(name), rollout) {
             Some(Move::End(ending)) => _ = self.conclude(name, [(version, AuditAction::Ended(ending))]),
-            Some(Move::Sign(_)) if !approval::may_go_on(self.facts(name), version) => {}
+            Some(Move::Sign(_)) if !self.facts(name).may_go_on(version) => {}
             Some(Move::Sign(step)) => {
                 if let Err(why) = self.advance(name, &step) {
                     self.pause(name, version, &why);
