@@ -13,11 +13,8 @@ use rayon::prelude::*;
 ///
 /// A few stories in a thousand show one on any dice, and which they are changes with the protocol. So one of these that
 /// passes is only pointed out.
-const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[
-    ("3000000034", OpenBug::RecallsForOneBoatsNoise),
-    ("3000000039", OpenBug::SettlesLate),
-    ("700000101", OpenBug::BreaksTheCap),
-];
+const EXPECTED_TO_FAIL: &[(&str, OpenBug)] =
+    &[("3000000039", OpenBug::SettlesLate), ("700000101", OpenBug::BreaksTheCap)];
 
 /// Only these can be expected. A broken promise about what a boat runs never is.
 #[derive(Clone, Copy, Debug)]
@@ -26,8 +23,6 @@ enum OpenBug {
     SettlesLate,
     /// Some station's air is busier than the cap allows.
     BreaksTheCap,
-    /// Shore recalls a good release on a track that only one boat runs, and that boat rightly reverts.
-    RecallsForOneBoatsNoise,
 }
 
 impl OpenBug {
@@ -36,7 +31,6 @@ impl OpenBug {
         let figures = Vec::from_iter(complaint.split(' ').filter_map(|word| word.parse::<f64>().ok()));
         match self {
             Self::SettlesLate => complaint.starts_with("settled_within: ") && !figures.is_empty(),
-            Self::RecallsForOneBoatsNoise => complaint.starts_with("running: 0 of 1 boats end on version "),
             Self::BreaksTheCap => complaint.starts_with("radio.share: ") && figures[0] < figures[1] * 1.25,
         }
     }
@@ -153,6 +147,18 @@ fn beside_other_traffic() {
 fn and_only_the_later_mixed_seeds_draw_other_traffic() {
     let count = |first: u64| swarm::drawn(first..first + 60).unwrap().count("radios", "other traffic");
     assert!(count(swarm::MIXED) == 0 && count(swarm::MIXED_IN_TRAFFIC) >= 8);
+}
+
+#[test]
+fn and_its_latest_seeds_draw_every_feature() {
+    let drawn = swarm::drawn(swarm::TOGETHER..swarm::TOGETHER + 300).unwrap();
+    for (heading, all) in [
+        ("fleets", "tracks, several shores"),
+        ("radios", "several, other traffic, gates"),
+        ("events", "may-switch, two-people, deliveries, pause-rollout, hold, clone, skew"),
+    ] {
+        all.split(", ").for_each(|what| assert!(drawn.count(heading, what) >= 20, "{what}:\n{drawn}"));
+    }
 }
 
 #[test]

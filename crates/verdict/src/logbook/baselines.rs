@@ -108,11 +108,13 @@ impl Logbook {
         let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
         let samples = self.samples.since(means[0].0, from).count().try_into().unwrap_or(u8::MAX);
         let in_doubt = self.version_in_doubt(now).map(|running| {
+            let own = self.baseline_for(running).filter(|it| !it.means.is_empty());
             let before = |&metric: &Tag| {
-                let own = self.baseline_for(running).and_then(|it| it.mean(metric));
-                Some((metric, own.or_else(|| self.level_before(self.saved.version, metric))?))
+                let level = own.and_then(|it| it.mean(metric));
+                Some((metric, level.or_else(|| self.level_before(self.saved.version, metric))?))
             };
-            (running.is_for_everyone, BTreeMap::from_iter(self.role.measured.iter().filter_map(before)))
+            let levels = BTreeMap::from_iter(self.role.measured.iter().filter_map(before));
+            (running.is_for_everyone, levels, own.map_or(u8::MAX, |it| it.samples))
         });
         for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
             self.has_changed |= is_enough || samples <= FEWEST_IN_A_BASELINE;
@@ -130,10 +132,12 @@ impl Logbook {
             }
             // A version that the rest of the fleet goes on running is judged there.
             let replaces_it_everywhere = self.role.uncompared == Some(next.signed_at);
-            if let Some((is_everywhere, before)) = &in_doubt
+            if let Some((is_everywhere, before, samples_before)) = &in_doubt
                 && (!is_everywhere || replaces_it_everywhere)
+                && baseline.keep_what_was_better(|it| before.get(&it).copied(), &next.metrics).is_some()
             {
-                baseline.keep_what_was_better(|it| before.get(&it).copied(), &next.metrics);
+                // The earlier level may be better only because it is of a sample or two, so it is no surer than it was.
+                baseline.samples = baseline.samples.min(*samples_before);
             }
         }
     }

@@ -130,3 +130,22 @@ fn a_held_back_boat_need_not_say_that_it_has_skipped_a_release() {
         assert_eq!(fleet.recall().is_some(), is_recalled);
     }
 }
+
+/// Version 2 has not soaked, so version 3 is measured against version 1, on which the boat scored a little better.
+#[test]
+fn a_level_that_is_carried_over_is_no_surer_than_its_samples() {
+    let is_recalled = |measured_s| {
+        let mut voyage = Voyage::new(1);
+        let mut noise = [-0.012, -0.012, -0.012, 0.012, 0.012, 0.012].into_iter().cycle();
+        voyage.start_afresh(1);
+        voyage.sail(measured_s, |_| WELL + 0.05);
+        [(2, 12), (3, 60)].into_iter().any(|(version, samples)| {
+            voyage.stage_all(version);
+            noise
+                .by_ref()
+                .take(samples)
+                .any(|noise| voyage.recalls(version, 10, |_| WELL + noise) && version == 3)
+        })
+    };
+    assert_eq!([30, 300].map(is_recalled), [false, true]);
+}
