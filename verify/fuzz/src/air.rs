@@ -1,6 +1,6 @@
-//! Frames, and all that a station does on hearing them. The first byte chooses the station, its radio and its cap.
+//! Frames, and all that a station does on hearing them. The first byte chooses the station, its radios and its cap.
 //! Each part after it is `sender ‖ pause ‖ body`, as a captured boat could seal it. The statements in it are then
-//! signed, unless the sender's number is odd.
+//! signed, unless the sender's number is odd. A station with two radios hears the part on the second if the pause is odd.
 
 use std::{
     mem::discriminant,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use driftnet_node::{
-    RadioKind,
+    RadioKind, RadioNumber,
     transfer::{
         floor, pull,
         tdma::{self, Beacon, Claim, ClaimState, Needs, Params, Schedule, Subtree},
@@ -29,20 +29,23 @@ pub fn run(input: &[u8]) {
     let [setting, frames @ ..] = input else { return };
     let kind = if setting & 2 == 0 { RadioKind::Channel } else { RadioKind::Links };
     let share = if setting & 4 == 0 { 1.0 } else { 0.3 };
-    let mut station = Station::capped(BoatId((setting & 1).into()), kind, share);
+    let radios = if setting & 8 == 0 { 1 } else { 2 };
+    let mut station = Station::with_radios(BoatId((setting & 1).into()), kind, share, radios);
     assert!(Frame::open(station.node.keyring(), frames).is_err());
     for part in parts(frames) {
         let [sender, pause, body @ ..] = part else { continue };
         let sender = BoatId((*sender).into());
+        let radio = RadioNumber::all().nth(usize::from(*pause) % radios).unwrap();
         match Body::parse(body) {
             Some(Body::Messages(messages)) if sender.0.is_multiple_of(2) => {
                 let messages = messages.into_iter().map(with_signatures).collect();
-                station.hear(sender, Body::Messages(with_talk_signed(sender, messages)))
+                station.hear_on(radio, sender, Body::Messages(with_talk_signed(sender, messages)))
             }
-            Some(body) => station.hear(sender, body),
-            None => burst(&mut station, sender, body),
+            Some(body) => station.hear_on(radio, sender, body),
+            None => burst(&mut station, radio, sender, body),
         }
         station.wait(Duration::from_micros(u64::from(*pause).pow(3)));
+        _ = (station.node.rests(station.now, radio), station.node.yielding(radio));
     }
 }
 
@@ -81,14 +84,14 @@ fn with_signatures(mut message: Message) -> Message {
 }
 
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
-fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
+fn burst(station: &mut Station, radio: RadioNumber, sender: BoatId, part: &[u8]) {
     let [head @ .., fill, count] = part else { return };
     let Some(Body::Symbol(chunk, mut symbol)) = Body::parse(&[head, &[*fill; SYMBOL_SIZE]].concat()[..])
     else {
         return;
     };
     for _ in 0..count % 80 {
-        station.hear(sender, Body::Symbol(chunk, symbol.clone()));
+        station.hear_on(radio, sender, Body::Symbol(chunk, symbol.clone()));
         symbol.number = symbol.number.wrapping_add(1);
     }
 }
@@ -190,7 +193,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let burst = |fill| [&[2, 30, 0][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
     let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
-    (0..8)
+    (0..16)
         .flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat()))
         .chain([include_bytes!("../findings/sounding-runs-off-the-code").to_vec()])
         .collect()

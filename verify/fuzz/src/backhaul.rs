@@ -4,12 +4,16 @@
 
 use std::time::Duration;
 
-use driftnet_node::RadioKind;
+use driftnet_node::{
+    RadioKind,
+    wire::{PassedOrder, RollCall},
+};
 use driftnet_release::{BitSet, BoatId, Hash};
 use driftnet_shore::backhaul::{Input, LogReply, Message, Output};
 
 use crate::{
     FLEET, SECOND, joined, parts,
+    statements::{air_order, checkpoint, echo},
     station::{MOVING, Station},
 };
 
@@ -73,8 +77,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (9u8, 0u8, vec!["a"]),
         (9u8, 1u8, text),
         (9u8, 2u8, format!("000001-{:016x}.jsonl", Hash::of(text).short())),
+        (19u8, &checkpoint()[..]),
+        (20u8, RollCall { challenge: 1, wanted: 3, round: 1, hops: 1, echoes: vec![echo()] }),
+        (21u8, 0u8),
+        (22u8, true),
+        (23u8, 1u8, BoatId(1), 9u64),
+        (24u8, PassedOrder { signed: air_order(), lease_s: 600 }),
     ];
-    let messages = Vec::from_iter(greeting.chain(others));
+    let runs = [vec![23, 2, 1], crate::history::runs()].concat();
+    let messages = Vec::from_iter(greeting.chain(others).chain([runs]));
     assert!(messages.iter().all(|bytes| postcard::from_bytes::<Message>(bytes).is_ok()));
     (0..3).map(|pair| [vec![pair], joined(messages.clone())].concat()).collect()
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use driftnet::{Access, Call, Request, Who, wire};
 use driftnet_node::RadioKind;
-use driftnet_release::{BoatId, TrackName, Version};
+use driftnet_release::{Allowance, BoatId, TrackName, Version};
 use driftnet_shore::{Order, Picks, Plan, Role, Shown, Staging, Watch};
 
-use crate::{joined, parts, station::Station};
+use crate::{joined, parts, station::{MOVING, Station}};
 
 pub fn run(input: &[u8]) {
     let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
     }
 }
 
-pub(crate) fn orders() -> [Order; 8] {
+pub(crate) fn orders() -> [Order; 16] {
     let (version, picks) =
         (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()], ..Picks::default() });
     [
@@ -38,6 +38,14 @@ pub(crate) fn orders() -> [Order; 8] {
         Order::Promote(version),
         Order::PromoteAsShown(Shown { version, percent: 25.0, verdict: None }),
         Order::Retry(version, vec!["1".into()]),
+        Order::Waive(version, vec!["1".into()]),
+        Order::Hold { boats: Default::default(), length: Duration::from_secs(60), on_every_track: true },
+        Order::Air { allowance: Allowance::Capped(30), length: Duration::from_secs(60) },
+        Order::Air { allowance: Allowance::All, length: Duration::from_secs(900) },
+        Order::Vouch,
+        Order::ResolveClone("1".into()),
+        Order::RequireTwoPeople(true),
+        Order::Approve(MOVING.0.model.index.to_string(), Box::new(Order::Begin(version, Plan::default()))),
         Order::Abort(version),
     ]
 }

@@ -7,7 +7,7 @@ use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Direct, Hash, Version};
 use driftnet_store::{Identity, Job, Past, RECORDS, RealDisk, Remembered, SERVICE_RECORD, ServiceRecord, Store, version_folder};
 
-use crate::{FLEET, SECOND, joined, parts, station::Station};
+use crate::{FLEET, SECOND, joined, parts, statements::{air_order, checkpoint, signed, unsigned}, station::Station};
 
 const FILES: [&str; 4] = ["records.b", "charter.a", "factory.index", "factory.parity"];
 const BOAT: Identity = Identity { boat: BoatId(1), key: None };
@@ -26,8 +26,12 @@ pub fn run(input: &[u8]) {
         fs::write(folder.path().join(name), rest).unwrap();
     }
     if file >> 5 & 1 == 1 {
-        fs::write(folder.path().join("countdowns"), [rest, &Hash::of(rest).0].concat()).unwrap();
-        fs::write(folder.path().join(SERVICE_RECORD), [rest, &Hash::of(rest).0].concat()).unwrap();
+        let sum = &Hash::of(rest).0[..];
+        for name in ["countdowns", "journal", SERVICE_RECORD] {
+            fs::write(folder.path().join(name), [rest, sum].concat()).unwrap();
+        }
+        fs::write(folder.path().join("measurements"), [&[1], sum, rest].concat()).unwrap();
+        fs::write(folder.path().join("checkpoint"), signed(rest)).unwrap();
     }
     let boat = (file >> 7 == 1).then_some(BOAT);
     let (store, contents) = Store::open_as(boat, disk, Arc::new(Direct), None, Remembered::default()).unwrap();
@@ -57,13 +61,16 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let note = postcard::to_stdvec(&(2u8, &[2u8, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0][..])).unwrap();
     let later_marks = [1u8, 2, 3]
         .map(|kind| postcard::to_stdvec(&(1u8, kind, SECOND.release.id(), Some(kind), [1u8; 12])).unwrap());
-    let checkpoint = postcard::to_stdvec(&(3u8, SECOND.release.id(), [9u8; 4])).unwrap();
-    let log = joined([record.clone(), mark, note, checkpoint].into_iter().chain(later_marks));
+    let health = postcard::to_stdvec(&(3u8, SECOND.release.id(), [9u8; 4])).unwrap();
+    let log = joined([record.clone(), mark, note, health].into_iter().chain(later_marks));
     let mut service = ServiceRecord::new(FLEET.trust.fleet(), BOAT);
     service.tracks.entry(Default::default()).or_default().has_run = true;
-    let service = service.encode();
+    service.air_order = Some(postcard::to_stdvec(&(air_order(), 60u32)).unwrap().into());
+    let summed = |file: &[u8]| [&[0xa0], &file[..file.len() - size_of::<Hash>()]].concat();
     vec![
-        [&[0xa0], &service[..service.len() - size_of::<Hash>()]].concat(),
+        summed(&service.encode()),
+        summed(&Station::new(BOAT.boat, RadioKind::Links).journal),
+        [&[0xa0], &unsigned(&checkpoint())[..]].concat(),
         [&[0], &log[..]].concat(),
         [vec![1], entry(&record)].concat(),
         [&[2], &FLEET.trust.bytes()[..]].concat(),

@@ -8,9 +8,12 @@ pub mod bundle;
 pub mod control;
 pub mod delta;
 pub mod disk;
+pub mod entries;
 #[path = "../../../crates/release/tests/common/mod.rs"]
 mod fleet;
 pub mod forms;
+pub mod gate;
+pub mod history;
 pub mod probe;
 pub mod reply;
 pub mod statements;
@@ -73,6 +76,7 @@ mod every_target_plays_its_seeds {
         )*};
     }
     targets!(
-        air, backhaul, bundle, control, delta, disk, forms, probe, reply, statements, tensors, text, web
+        air, backhaul, bundle, control, delta, disk, entries, forms, gate, history, probe, reply, statements,
+        tensors, text, web
     );
 }

@@ -17,7 +17,7 @@ use driftnet_shore::Order;
 
 use crate::{FLEET, SECOND, control::orders, station::Station};
 
-const COMMANDS: [&str; 7] = [
+const COMMANDS: [&str; 11] = [
     "status",
     "status --json",
     "status --boats",
@@ -25,6 +25,10 @@ const COMMANDS: [&str; 7] = [
     "hold 1m",
     "stage 2 --percent 50",
     "export --records-only /nowhere/export",
+    "history",
+    "history --at now",
+    "history auk --health --csv",
+    "deliveries pause --for 1m",
 ];
 
 static ANSWER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
@@ -57,7 +61,7 @@ pub fn run(input: &[u8]) {
         0x80.. => *ANSWER.lock().unwrap() = reply.to_vec(),
         _ => answer_with(reply.to_vec()),
     }
-    let Some(command) = COMMANDS.get(usize::from(asker % 8)) else {
+    let Some(command) = COMMANDS.get(usize::from(asker % 12)) else {
         let mut snapshots = Snapshots::new(&CONFIG);
         return (0..2).for_each(|_| snapshots.refresh());
     };
@@ -79,7 +83,7 @@ fn shore() -> Station {
 }
 
 pub(crate) fn shore_status() -> Vec<u8> {
-    let Station { node, now } = shore();
+    let Station { node, now, .. } = shore();
     let (name, status, fleet) = ("shore".into(), node.status(), node.fleet(now));
     without_length(&Reply::Status { name, status, traffic: Default::default(), traffic_by_radio: Vec::new(), sharing: Vec::new(), fleet })
 }
@@ -89,12 +93,13 @@ fn without_length(reply: &Reply) -> Vec<u8> {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let Station { node, now } = shore();
+    let Station { node, now, .. } = shore();
     let records = Reply::Records {
         charter: FLEET.trust.bytes().clone(),
         records: vec![SECOND.records[0].bytes.clone()],
     };
     let others = [records, Reply::Obeyed(node.fleet(now).unwrap()), Reply::Done, Reply::Refused("no".into())];
-    let replies = others.iter().map(without_length).chain([shore_status()]);
-    replies.flat_map(|reply| (0..8).map(move |asker| [&[asker], &reply[..]].concat())).collect()
+    let history = Reply::History(Ok(crate::history::answer()));
+    let replies = others.iter().chain([&history]).map(without_length).chain([shore_status()]);
+    replies.flat_map(|reply| (0..12).map(move |asker| [&[asker], &reply[..]].concat())).collect()
 }

@@ -148,7 +148,7 @@ pub(crate) fn question() -> Bytes {
     Question { stamp: Stamp::default(), asked: BitSet::full(3), licence }.sign(&key, &FLEET.trust)
 }
 
-fn journal_piece() -> Bytes {
+pub(crate) fn journal_piece() -> Bytes {
     use journal::{BootId, Deed, Entry, Page, Piece, RunId};
     let entries = vec![Entry { uptime_ms: 5, unix_s: 6, track: Default::default(), deed: Deed::Stopped }];
     let (boat, boot) = (BoatId(1), BootId(2));
@@ -173,6 +173,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         question(),
         LogPiece::cut(b"started\n", BoatId(1), 1, &boat_key(BoatId(1)), trust).remove(0),
         journal_piece(),
+        checkpoint(),
+        air_order(),
+        echo(),
         LICENCE.clone(),
         trust.bytes().clone(),
         Crossing::new([].into(), trust, vec![report()]).sign(&FLEET.root, trust).unwrap(),

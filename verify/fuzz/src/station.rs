@@ -41,24 +41,28 @@ static KEYS: LazyLock<[Secret<role::Boat>; 2]> = LazyLock::new(|| [0, 1].map(Boa
 pub struct Station {
     pub node: driftnet_shore::Station,
     pub now: Time,
+    /// The entries that shore has saved.
+    pub notes: Vec<Bytes>,
+    /// The boat's journal, as it last saved that.
+    pub journal: Bytes,
 }
 
 impl Station {
     /// Awake, and in the middle of a download.
     pub fn new(id: BoatId, kind: RadioKind) -> Self {
-        Self::capped(id, kind, 1.0)
+        Self::with_radios(id, kind, 1.0, 1)
     }
 
-    pub fn capped(id: BoatId, kind: RadioKind, share: f64) -> Self {
-        Self::start(id, kind, share, Self::downloading())
+    pub fn with_radios(id: BoatId, kind: RadioKind, share: f64, radios: usize) -> Self {
+        Self::start_as(id, credentials(id), kind, share, radios, Self::downloading())
     }
 
     pub fn among_several_shores() -> Self {
         let credentials = SHORE.clone().among_several(Membership { name: "shore".into(), is_founder: true });
-        Self::start_as(BoatId::SHORE, Some(credentials), RadioKind::Links, 1.0, Self::downloading())
+        Self::start_as(BoatId::SHORE, Some(credentials), RadioKind::Links, 1.0, 1, Self::downloading())
     }
 
-    fn downloading() -> Contents {
+    pub fn downloading() -> Contents {
         let (release, record) = MOVING.clone();
         Contents {
             is_the_daemons_own: false,
@@ -101,7 +105,7 @@ impl Station {
     }
 
     pub fn start(id: BoatId, kind: RadioKind, share: f64, contents: Contents) -> Self {
-        Self::start_as(id, (id == BoatId::SHORE).then(|| SHORE.clone()), kind, share, contents)
+        Self::start_as(id, credentials(id), kind, share, 1, contents)
     }
 
     fn start_as(
@@ -109,30 +113,36 @@ impl Station {
         credentials: Option<Credentials>,
         kind: RadioKind,
         share: f64,
+        radios: usize,
         contents: Contents,
     ) -> Self {
+        let radio = Radio { kind, bits_per_second: 2_000_000, share };
+        let setup = |number| RadioSetup::new(number, radio, &Default::default()).unwrap();
         let settings = Settings {
             id,
             key: KEYS[usize::from(id.0)].clone(),
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
-            radios: vec![RadioSetup::new(RadioNumber::FIRST, Radio { kind, bits_per_second: 2_000_000, share }, &Default::default()).unwrap()],
+            radios: RadioNumber::all().take(radios).map(setup).collect(),
             may_switch: Vec::new(),
             sample_every: Default::default(),
             retention: Retention::BOAT,
             seed: 1,
         };
-        let node = driftnet_shore::Station::new(settings, credentials, contents, Time(0), 0);
-        let mut station = Self { node, now: Time(0) };
+        let mut node = driftnet_shore::Station::new(settings, credentials, contents, Time(0), 0);
+        node.handle_host_clocks(Time(0), HostClocks { boot: journal::BootId(2), uptime: Duration::ZERO, unix_s: 0 });
+        let mut station = Self { node, now: Time(0), notes: Vec::new(), journal: Bytes::new() };
         station.wait(Duration::from_secs(21));
         station
     }
 
     pub fn hear(&mut self, sender: BoatId, body: Body) {
-        self.node.handle_frame(
-            self.now,
-            RadioNumber::FIRST, &Frame { radio: RadioNumber::FIRST, sender, generation: Generation::FOUNDING, body, is_floor: false },
-        );
+        self.hear_on(RadioNumber::FIRST, sender, body);
+    }
+
+    pub fn hear_on(&mut self, radio: RadioNumber, sender: BoatId, body: Body) {
+        let frame = Frame { radio, sender, generation: Generation::FOUNDING, body, is_floor: false };
+        self.node.handle_frame(self.now, radio, &frame);
         self.carry_out();
     }
 
@@ -156,7 +166,14 @@ impl Station {
         while let Some(output) = self.node.poll_output() {
             let done = match output {
                 Output::Job(Job::SaveRecords(records)) => Done::SaveRecords(records, Ok(())),
-                Output::Job(Job::SaveOrders { .. }) => Done::SaveOrders(Ok(())),
+                Output::Job(Job::SaveOrders { sure, refusable }) => {
+                    self.notes.extend(sure.into_iter().chain(refusable).filter_map(|it| it.note));
+                    Done::SaveOrders(Ok(()))
+                }
+                Output::Job(Job::SaveJournal(bytes)) => {
+                    self.journal = bytes;
+                    Done::SaveJournal(Ok(()))
+                }
                 Output::Job(Job::Assemble(chunk, symbols)) => {
                     let sound = symbols.iter().all(|symbol| symbol.bytes[0] == 0);
                     Done::Assemble(chunk, sound.then_some(()).ok_or(JobError::Damaged))
@@ -171,6 +188,10 @@ impl Station {
             self.node.handle_done(self.now, done);
         }
     }
+}
+
+fn credentials(id: BoatId) -> Option<Credentials> {
+    id.is_shore().then(|| SHORE.clone())
 }
 
 struct Zeros;

@@ -29,6 +29,9 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let config = "[radio]\nkind = 'links'\nrate = '2Mbps'\nbind = '0.0.0.0:7474'\ninterface = 'wlan0'\n\
         neighbours = ['10.0.0.2:7474']\n[detector]\ncheck = ['a', 'b']\nactivate = 'c'\nstop = 'd'\ncheck_limit = '5m'\n";
+    let shared = "[radio]\nkind = 'channel'\nrate = '2Mbps'\ninterface = 'wlan0'\nother_traffic = 0.1\nshare = 0.5\n\
+        [radios.2]\nkind = 'channel'\nrate = '11Mbps'\ninterface = 'wlan1'\nbind = '0.0.0.0:7475'\n\
+        [detector]\nactivate = 'c'\nmay_switch = 'e'\nmay_switch_limit = '10s'\n";
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
     let hold = serde_json::json!({ "boot": boot, "until": Duration::MAX }).to_string();
     let nameplate = "number = 1\nname = 'auk'".into();
@@ -37,7 +40,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         format!("public = '{public}'\nsigner = 'pkcs11:token=a%20b;id=%01?pin-source=pin'\nlimit = '5s'");
     let json = serde_json::json!({ "crv": "Ed25519", "x": public }).to_string();
     let health = "INFO ready\nscore: 0,2, gpu: 97%\n{\"loss\": NaN}".into();
-    [health, outside, json, FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
+    [health, outside, json, FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), shared.into(), hold, nameplate]
         .map(String::into_bytes)
         .into()
 }

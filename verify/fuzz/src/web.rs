@@ -40,11 +40,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
         format!("POST /v1/{path} {host}{headers} {}\r\n\r\n{order}", order.len())
     };
     let orders = crate::control::orders().map(|order| post("order", serde_json::to_string(&order).unwrap()));
-    let pages = ["/", "/v1/fleet", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}Authorization: Bearer TOKEN\r\n\r\n"));
+    let pages = ["/", "/v1/fleet", "/v1/overview", "/v1/history?boats=1&since=3h%20ago&version=2", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}Authorization: Bearer TOKEN\r\n\r\n"));
     let others = [
         ("releases/2/rollout", r#"{"stages":[3,"25%"],"soak":"5m","metric":["latency:lower:20"]}"#),
         ("releases/2/stage?track=sonar", r#"{"percent":3,"only":["gpu"]}"#),
         ("tokens", r#"{"name":"ci","role":"view"}"#),
+        ("releases/2/approve", r#"{"digest":"00ff","plan":{"stages":[3,25,100]}}"#),
+        ("releases/2/waive", r#"{"boats":["1"]}"#),
+        ("deliveries", r#"{"order":"cap","percent":30,"length":"1h"}"#),
+        ("two-people", r#"{"required":true}"#),
         ("control", ""),
     ];
     let others = others.map(|(path, body)| post(path, body.into()));
