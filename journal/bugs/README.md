@@ -650,8 +650,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Just after the gate or the daemon fails on an overloaded host, a packet can overtake two others | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md) |
 | 26. Found since 0.3.0 | Other traffic is unprotected for the first half minute after a whole fleet starts | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | With 10,000 boats and 300 rollbacks, a rollback by the API fails beside 50 polling clients | fixed | [621](../621-a-shore-with-a-long-past.md) |
-| 26. Found since 0.3.0 | A good release is recalled on a track of one boat, against a baseline of 1.00 that the boat has carried over from a version which it ran for seconds (swarm seed 1000710048; the baseline's samples were not traced) | open |  |
-| 26. Found since 0.3.0 | A good release is recalled on a track of one boat, whose score went from 0.967 to 0.930 by noise, 100 s after the release before (swarm seed 3000000034) | open |  |
+| 26. Found since 0.3.0 | A good release is recalled on a track of one boat, against a baseline of one sample that the boat has carried over and calls the mean of many (swarm seed 3000000034). Left: a sample 2.5 standard errors high can still do it after minutes (1000710048) | partly fixed | [741](../741-a-baseline-of-one-sample.md) |
 | 26. Found since 0.3.0 | `history --version` leaves out a boat that ran the version while it had fallen back to 0.3.0 | fixed | `a_version_that_a_boat_only_reported_lists_the_gap_in_which_it_did` |
 | 26. Found since 0.3.0 | While every other staged boat is on hold, one captured boat recalls a good release (swarm seed 3956000425) | fixed | [620](../620-one-boat-among-held-ones.md) |
 | 26. Found since 0.3.0 | `doctor` calls a boat unfit if it lacks a further radio that its config names, which the manual allows | fixed | [checks](../checks.md#several-radios-other-traffic-and-the-late-mends) |
@@ -680,7 +679,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | When a fleet turns wary, a crowd can drown a lone relay's licence, and nobody serves the relay for over a minute | open | [663](../663-a-relays-licence-was-drowned.md) |
 | 26. Found since 0.3.0 | On a line, about one run in thirty keeps a small release behind a large one for over two minutes | open | [670](../670-a-timetable-from-shore.md#a-small-release-on-a-line) |
 | 26. Found since 0.3.0 | A shore that loses both of its places loses the rule of two people, with its tokens. The swarm's checker excuses that | limit | [691](../691-two-people.md) |
-| 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release, probably since a restored shore waits for `vouch`. Seed 500000099 settles late. Neither is traced | open |  |
+| 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release. The story is wrong: half of its roster is captured or a spare hull, and it gives no `vouch`. The seeds from 10000000000 give one | fixed | [740](../740-every-feature-together.md) |
+| 26. Found since 0.3.0 | A greedy captured boat on capped links makes swarm seed 500000099 settle in 4,418 s, where it takes 288 s without | open | [740](../740-every-feature-together.md) |
+| 26. Found since 0.3.0 | A boat whose disk fills during shore's hold steps back a version at its next start, if it has switched since the hold ended (swarm seed 5100000066). Left: the crew's hold has the same rule, which matters after a reboot (from reading) | partly fixed | [740](../740-every-feature-together.md) |
+| 26. Found since 0.3.0 | A sick release stays on its only canary if its rollout began before `two-people on`, and `status` says that the rollout runs by itself | fixed |  |
+| 26. Found since 0.3.0 | Two captured boats recall a good release while most of the other boats are held (swarm seed 5100000072) | open | [740](../740-every-feature-together.md) |
 | 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
 | 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | open | [672](../672-the-main-job-with-the-timetable.md#beside-other-traffic) |
 | 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine; on an idle one, six boats tried it in that time) | open |  |
