@@ -228,7 +228,7 @@ fn under_a_cap_when_a_whole_model_must_cross_many_lossy_hops() {
     assert!(!any_fails(4, is_late), "a model stood still");
 }
 
-/// An open bug: see docs/limits.md. Nothing stalls, but three hops in a row must take turns.
+/// An open bug: see journal/bugs/symptoms.md. Nothing stalls, but three hops in a row must take turns.
 #[test]
 #[should_panic(expected = "45 MB took over 15 minutes")]
 fn a_release_takes_15_minutes_at_most_on_harsh_air_or_under_a_cap() {

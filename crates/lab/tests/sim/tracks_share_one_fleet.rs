@@ -84,7 +84,7 @@ fn small_beside_large(changes: &[&str]) -> f64 {
     small.last_s.unwrap()
 }
 
-/// On a channel, about one run in thirty takes over two minutes, as docs/limits.md says.
+/// On a channel, about one run in thirty takes over two minutes, as journal/bugs/symptoms.md says.
 #[test]
 fn a_small_release_passes_a_large_one_and_both_revert_at_once() {
     small_beside_large(&["radio.kind=links"]);
