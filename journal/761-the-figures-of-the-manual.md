@@ -14,6 +14,7 @@ Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned 
 |---|---|
 | Fleets of 1,000 | `sim scenarios/NAME.toml --seed N --set fleet.model=60MB --set event.1.percent=3`. That stages 3% of the boats, so it reports that the expectation `running` is unmet. |
 | Coasts and rates | `sim scenarios/kestrel-channel.toml --seed N --set fleet.model=46MB`, and the row's own `--set` |
+| Reboots | `sim scenarios/reboots-channel.toml --seed N` |
 | A cap on a channel | `sim scenarios/own/isles-channel.toml --seed N --set fleet.model=46MB --set event.0.delta=45MB --set limit=180m --set radio.share=SHARE` |
 | A cap on links | `sim scenarios/own/cove-links.toml --seed N --set event.0.delta=3MB --set radio.share=SHARE` |
 | Rollbacks | `sim scenarios/own/cove-rollback.toml --seed N --set fleet.model=600MB --set event.2.at=5m` |
@@ -21,6 +22,7 @@ Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned 
 | The verdict | `verdicts --past --seed 76001 --rollouts 200 --boats N`, with 150 rollouts for 900 boats |
 
 Little has moved since 0.2.0. The caps of 0.3 and 0.2 on a channel took 4% and 5% longer than the means of then, and 20 Mbps took 7% longer, each on one seed, and we did not trace that.
+Reboots took 998 s, where three other seeds had taken 844 to 880.
 
 The manual's table of the verdict leaves out three columns of the command's:
 

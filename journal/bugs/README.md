@@ -608,6 +608,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 24. The radio's network | `doctor` takes minutes among hundreds of listed neighbours that are away | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
+| 26. Found since 0.3.0 | The dashboard's buttons move up under the pointer when a notice above them goes, and their test waits until that is over (from reading) | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
+| 26. Found since 0.3.0 | No test of the rig kills a boat while it downloads a version that it knows to be staged for it | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
+| 26. Found since 0.3.0 | Other traffic in the second in which an interface is made anew may go uncounted, and its test no longer asks (from reading) | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
+| 26. Found since 0.3.0 | A test in `known_bug` does not fail when its bug is mended, so a fix can regress unseen | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
 | 26. Found since 0.3.0 | A boat that is enrolled again without a track's label keeps that detector's model, and shore's all-clear does not wait for it | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |
 | 26. Found since 0.3.0 | After `resolve-clone`, the twin clears the old name, and shore gives the all-clear while the other hull runs the version under a new one. Left: that hull has lost the label, has never been heard under its new name, and runs 0.3.0 | partly fixed | [520](../520-heirs-holds-and-spreading-doubts.md#the-heir-of-a-clone) |
 | 26. Found since 0.3.0 | A held boat loads a newer version at its start, if an old `data/` or second place comes back | fixed | [520](../520-heirs-holds-and-spreading-doubts.md) |

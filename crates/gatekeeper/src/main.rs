@@ -3,6 +3,9 @@
 //! No packet of that traffic ever passes through this program. `plumbing` leads it into a queue that the kernel drains at
 //! a fixed rate, and `lanes` shuts that queue by filling it with as much ballast as takes until the rest to drain. So the
 //! kernel keeps each deadline, whatever becomes of this program. `journal/591` has the designs that lost.
+//!
+//! Gates on every host save about two fifths to a half of a delivery's time beside other traffic (`journal/672`). The gate is
+//! not installed by default, because it delays vessel control. Install it where control can bear a quarter of a second a hop.
 
 mod keeper;
 mod lanes;

@@ -80,6 +80,8 @@ pub enum Order {
     /// Give this `Begin` or `Stage` as the version's second person. The text is the model's digest, or the start of that.
     Approve(String, Box<Order>),
     /// Whether each version needs such an approval.
+    // With it, no one token can both publish and stage. It is off because every release then needs a second person.
+    // Turn it on once a pipeline publishes. See journal/691-two-people.md.
     RequireTwoPeople(bool),
 }
 

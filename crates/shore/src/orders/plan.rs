@@ -50,6 +50,8 @@ pub struct Watch {
     #[serde(default)]
     pub metrics: Vec<Metric>,
     /// Whether a boat whose own metrics have fallen may try its previous version.
+    // It rescues a sick boat that no rollback can reach. It is off because versions then no longer only move forward,
+    // and a storm costs extra loads. Turn it on where boats are often cut off. See journal/77-stepping-back.md.
     #[serde(default)]
     pub step_back: bool,
 }
