@@ -1,4 +1,4 @@
-//! Requests on the control socket, and what shore does with them. Each part is one request.
+//! Requests on the control socket, and what shore does with them. Each request has its own length.
 
 use std::time::Duration;
 
@@ -7,11 +7,11 @@ use driftnet_node::RadioKind;
 use driftnet_release::{Allowance, BoatId, TrackName, Version};
 use driftnet_shore::{Order, Picks, Plan, Role, Shown, Staging, Watch};
 
-use crate::{joined, parts, station::{MOVING, Station}};
+use crate::station::{MOVING, Station};
 
-pub fn run(input: &[u8]) {
+pub fn run(mut input: &[u8]) {
     let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
-    let calls = parts(input).filter_map(|mut part| wire::receive(&mut part, wire::LARGEST_CALL).ok());
+    let calls = std::iter::from_fn(|| wire::receive(&mut input, wire::LARGEST_CALL).ok());
     for Call { track, who, request, .. } in calls {
         shore.meet_a_boat();
         match request {
@@ -65,5 +65,5 @@ pub fn seeds() -> Vec<Vec<u8>> {
         patience: Default::default(),
     };
     let requests: Vec<_> = requests.map(|request| wire::encode(&call(request))).collect();
-    (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
+    (0..requests.len()).map(|first| requests[first..].concat()).collect()
 }

@@ -7,7 +7,7 @@ use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Direct, Hash, Version};
 use driftnet_store::{Identity, Job, Past, RECORDS, RealDisk, Remembered, SERVICE_RECORD, ServiceRecord, Store, version_folder};
 
-use crate::{FLEET, SECOND, joined, parts, statements::{air_order, checkpoint, signed, unsigned}, station::Station};
+use crate::{FLEET, SECOND, joined, parts, statements::{air_order, checkpoint, journal_pages, signed, unsigned}, station::Station};
 
 const FILES: [&str; 4] = ["records.b", "charter.a", "factory.index", "factory.parity"];
 const BOAT: Identity = Identity { boat: BoatId(1), key: None };
@@ -66,10 +66,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut service = ServiceRecord::new(FLEET.trust.fleet(), BOAT);
     service.tracks.entry(Default::default()).or_default().has_run = true;
     service.air_order = Some(postcard::to_stdvec(&(air_order(), 60u32)).unwrap().into());
-    let summed = |file: &[u8]| [&[0xa0], &file[..file.len() - size_of::<Hash>()]].concat();
+    let service = service.encode();
+    let journal = postcard::to_stdvec(&(BOAT.boat, 0u64, 0u64, journal_pages())).unwrap();
     vec![
-        summed(&service.encode()),
-        summed(&Station::new(BOAT.boat, RadioKind::Links).journal),
+        [&[0xa0], &service[..service.len() - size_of::<Hash>()]].concat(),
+        [&[0xa0], &journal[..]].concat(),
         [&[0xa0], &unsigned(&checkpoint())[..]].concat(),
         [&[0], &log[..]].concat(),
         [vec![1], entry(&record)].concat(),

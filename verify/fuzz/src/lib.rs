@@ -42,7 +42,7 @@ pub fn sow(target: &str, seeds: Vec<Vec<u8>>) {
 }
 
 fn boat_key(id: BoatId) -> Secret<role::Boat> {
-    Secret::from_seed([100 + id.0 as u8; 32])
+    Secret::from_seed([100_u8.wrapping_add(id.0 as u8); 32])
 }
 
 fn roster() -> Roster {

@@ -28,7 +28,7 @@ const COMMANDS: [&str; 11] = [
     "history",
     "history --at now",
     "history auk --health --csv",
-    "deliveries pause --for 1m",
+    "deliveries pause 1m",
 ];
 
 static ANSWER: Mutex<Vec<u8>> = Mutex::new(Vec::new());

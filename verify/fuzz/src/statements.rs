@@ -148,13 +148,16 @@ pub(crate) fn question() -> Bytes {
     Question { stamp: Stamp::default(), asked: BitSet::full(3), licence }.sign(&key, &FLEET.trust)
 }
 
-pub(crate) fn journal_piece() -> Bytes {
-    use journal::{BootId, Deed, Entry, Page, Piece, RunId};
+pub(crate) fn journal_pages() -> Vec<journal::Page> {
+    use journal::{BootId, Deed, Entry, Page, RunId};
     let entries = vec![Entry { uptime_ms: 5, unix_s: 6, track: Default::default(), deed: Deed::Stopped }];
-    let (boat, boot) = (BoatId(1), BootId(2));
-    let pages = vec![Page { run: RunId(3), follows: Some(RunId(4)), boot, first: 0, entries, until_ms: 7 }];
+    vec![Page { run: RunId(3), follows: Some(RunId(4)), boot: BootId(2), first: 0, entries, until_ms: 7 }]
+}
+
+pub(crate) fn journal_piece() -> Bytes {
+    let (boat, boot, pages) = (BoatId(1), journal::BootId(2), journal_pages());
     let piece =
-        Piece { boat, is_oldest: true, wants_receipt: true, boot, uptime_ms: 8, last_list: None, pages };
+        journal::Piece { boat, is_oldest: true, wants_receipt: true, boot, uptime_ms: 8, last_list: None, pages };
     piece.sign(&boat_key(boat), &FLEET.trust)
 }
 

@@ -43,8 +43,6 @@ pub struct Station {
     pub now: Time,
     /// The entries that shore has saved.
     pub notes: Vec<Bytes>,
-    /// The boat's journal, as it last saved that.
-    pub journal: Bytes,
 }
 
 impl Station {
@@ -131,7 +129,7 @@ impl Station {
         };
         let mut node = driftnet_shore::Station::new(settings, credentials, contents, Time(0), 0);
         node.handle_host_clocks(Time(0), HostClocks { boot: journal::BootId(2), uptime: Duration::ZERO, unix_s: 0 });
-        let mut station = Self { node, now: Time(0), notes: Vec::new(), journal: Bytes::new() };
+        let mut station = Self { node, now: Time(0), notes: Vec::new() };
         station.wait(Duration::from_secs(21));
         station
     }
@@ -170,10 +168,7 @@ impl Station {
                     self.notes.extend(sure.into_iter().chain(refusable).filter_map(|it| it.note));
                     Done::SaveOrders(Ok(()))
                 }
-                Output::Job(Job::SaveJournal(bytes)) => {
-                    self.journal = bytes;
-                    Done::SaveJournal(Ok(()))
-                }
+                Output::Job(Job::SaveJournal(_)) => Done::SaveJournal(Ok(())),
                 Output::Job(Job::Assemble(chunk, symbols)) => {
                     let sound = symbols.iter().all(|symbol| symbol.bytes[0] == 0);
                     Done::Assemble(chunk, sound.then_some(()).ok_or(JobError::Damaged))
