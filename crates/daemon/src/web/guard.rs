@@ -127,7 +127,8 @@ async fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Op
             if !access.is_ready() {
                 return Err(HttpError::new(
                     StatusCode::SERVICE_UNAVAILABLE,
-                    "shore is still starting, or has not reached etcd or its second place since",
+                    "shore is still starting, or has not reached etcd or its second place since it started or since \
+                     another shore revoked a token; a rollback on shore's own computer still works",
                 ));
             }
             access.token(&hash)?;
