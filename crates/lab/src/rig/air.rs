@@ -8,6 +8,7 @@ use super::{
     clock::Clock,
     hosts::{Hub, Port},
     radio::{Antennas, LiveRadio, Sent},
+    sharing::{Reading, Told},
     usage::{RigFigures, Usage},
 };
 use crate::{
@@ -48,6 +49,20 @@ impl Air {
         match self {
             Self::OneMachine(radio) => act(&mut radio.model().media()),
             Self::Hosts(hub) => act(&mut hub.radio.model().media()),
+        }
+    }
+
+    /// Returns the way to the model for this machine's [`sharing`](super::sharing).
+    pub fn asker(&self) -> Box<dyn Fn(Told) -> Vec<Reading> + Send> {
+        match self {
+            Self::OneMachine(radio) => {
+                let models = radio.shared_model();
+                Box::new(move |told| told.pass_on(&models))
+            }
+            Self::Hosts(hub) => {
+                let models = hub.radio.shared_model();
+                Box::new(move |told| told.pass_on(&models))
+            }
         }
     }
 

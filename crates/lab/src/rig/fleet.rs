@@ -46,7 +46,7 @@ pub struct Processes<'a> {
     antennas: Arc<Antennas>,
     operator: Operator<'a>,
     air: Air,
-    _sharing: Option<StopOnDrop>,
+    _sharing: StopOnDrop,
     backhaul: Backhaul,
     orders: Orders,
     disks: Disks,
@@ -73,12 +73,8 @@ impl<'a> Processes<'a> {
         let orders = Orders::new(scenario.chart.has_several_shores());
         let tap = crew.inspector.wiretap(operator.frame_key()?);
         let (clock, air) = Air::start(scenario, port, antennas.clone(), tap)?;
-        let _sharing = match &air {
-            Air::OneMachine(radio) => {
-                Some(sharing::start(scenario, &operator.root, radio.shared_model(), clock)?)
-            }
-            Air::Hosts(_) => None,
-        };
+        let _sharing =
+            sharing::start(scenario, &operator.root, &operator.stations, move || clock.now(), air.asker())?;
         let trust = operator.trust()?;
         Ok(Self {
             scenario,

@@ -5,6 +5,7 @@
 
 use std::{
     fs::{self, File},
+    io,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -16,7 +17,8 @@ use anyhow::{Context, Result, ensure};
 use super::{
     HUB, Host, Port,
     absence::Absence,
-    packet::{Ack, Figures},
+    packet::{Ack, Figures, Packet},
+    port::BUFFER,
     relay::Relay,
     reporter::Reporter,
     seeded,
@@ -29,7 +31,8 @@ use crate::{
         clock::{Clock, wall_clock},
         crew::Crew,
         operator::Operator,
-        room,
+        room, sharing,
+        threads::StopOnDrop,
         timers::{HOST_TIMEOUT, JOIN_WINDOW, REPORT_INTERVAL},
     },
     scenario::Scenario,
@@ -97,6 +100,7 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     }
     let tap = host.crew.inspector.wiretap(host.operator.frame_key()?);
     let clock = (Clock::Wall, host.reporter.offset.clone());
+    let _sharing = host.share_the_air(&port)?;
     let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
     let absence = Absence::watch(logs)?;
     if earlier.is_none() && now > JOIN_WINDOW {
@@ -114,6 +118,22 @@ impl BoatHost<'_> {
         let mut tries = std::iter::repeat(()).take_while(|()| Instant::now() < deadline);
         let ack = tries.find_map(|()| self.reporter.exchange());
         ack.context("the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts")
+    }
+
+    /// Joins the boats' counters and gates to the hub's model.
+    fn share_the_air(&self, port: &Port) -> io::Result<StopOnDrop> {
+        let (port, offset) = (port.with_new_socket()?, self.reporter.offset.clone());
+        let ask = move |told| {
+            let (asked, mut buffer) = (wall_clock(), [0; BUFFER]);
+            port.send(HUB, &Packet::Told { sent: asked, told });
+            let answer = std::iter::from_fn(|| port.receive(&mut buffer)).find_map(|it| match it.packet {
+                Packet::Readings { sent, readings } if sent == asked => Some(readings),
+                _ => None,
+            });
+            answer.unwrap_or_default()
+        };
+        let Operator { root, stations, .. } = &self.operator;
+        sharing::start(self.scenario, root, stations, move || offset.to_hub(wall_clock()), ask)
     }
 
     /// `last_heartbeat` is when the host was last known to be running, if it has run before.

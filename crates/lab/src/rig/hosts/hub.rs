@@ -76,6 +76,7 @@ impl Hub {
         let (to_radio, stamps) = sync_channel(BACKLOG * port.boat_hosts().len());
         let radio = HubRadio::start(scenario, port.clone(), clock, stamps)?;
         let (ack_port, shared, mut to_radio) = (port.clone(), gathered.clone(), Some(to_radio));
+        let models = radio.shared_model();
         let answer = move |Received { host, address, packet }| match packet {
             Packet::Stamps(stamps) => _ = to_radio.as_ref().map(|radio| radio.send(stamps)),
             Packet::Results(results) => {
@@ -84,6 +85,9 @@ impl Hub {
                 // The air falls silent before any host stops listening, so that no frame seems to be lost.
                 let is_over = gathered.is_over && to_radio.take().is_none();
                 ack_port.send_to(address, &Packet::Ack(Ack { sent, now: clock.now(), began, is_over }));
+            }
+            Packet::Told { sent, told } => {
+                ack_port.send_to(address, &Packet::Readings { sent, readings: told.pass_on(&models) });
             }
             _ => {}
         };

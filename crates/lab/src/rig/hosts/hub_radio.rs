@@ -63,6 +63,10 @@ impl HubRadio {
         lock(&self.model)
     }
 
+    pub fn shared_model(&self) -> Arc<Mutex<Models<Serial>>> {
+        self.model.clone()
+    }
+
     pub fn join(self) -> Tally {
         join(self.thread)
     }

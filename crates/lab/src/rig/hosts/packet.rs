@@ -7,7 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     radio::Flips,
-    rig::{radio::Lateness, usage::Usage},
+    rig::{
+        radio::Lateness,
+        sharing::{Reading, Told},
+        usage::Usage,
+    },
     scenario::{RadioNumber, Station, Version},
     units::Micros,
 };
@@ -24,6 +28,10 @@ pub enum Packet {
     Results(Results),
     /// The hub answers each report.
     Ack(Ack),
+    /// Beside other traffic, a host passes on what its daemons tell their gates. `sent` is by its own clock.
+    Told { sent: Micros, told: Told },
+    /// The hub answers with what their interfaces have counted.
+    Readings { sent: Micros, readings: Vec<Reading> },
 }
 
 /// Names a frame among those of its host.

@@ -7,10 +7,6 @@ use crate::scenario::{Action, Boats, Chart, Event, Scenario, Selector, Trigger};
 pub fn check(scenario: &Scenario) -> Result<()> {
     ensure!(scenario.backhaul.gateways.is_empty(), "gateways can be played only on one host");
     ensure!(scenario.fleet.tracks.is_empty(), "tracks can be played only on one host");
-    ensure!(
-        scenario.all_radios().all(|radio| !radio.other_traffic.is_on()),
-        "other traffic can be played only on one host"
-    );
     let first_release = scenario.releases().next().map(|release| release.version);
     for (event, number) in scenario.events.iter().zip(1..) {
         let why = match event {
