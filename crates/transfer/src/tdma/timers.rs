@@ -68,6 +68,8 @@ pub(super) const STEP_OVERRUN_US: u64 = 1500;
 pub(super) const OVERSLEPT_US: u64 = 200_000;
 /// A symbol is queued one frame before it is due, and at least this early, so that a late timer leaves no gap.
 pub(super) const MIN_QUEUE_LEAD_US: u64 = 4000;
+/// A host that has been late queues symbols at most this early, which is also the most that they delay a rollback.
+pub(super) const LATE_HOST_LEAD_US: u64 = 100_000;
 /// A symbol must be this late to count as a backlog. On a fast radio a few slots are less than the jitter.
 pub(super) const MIN_BACKLOG_US: u32 = 12_000;
 /// Beside other traffic a symbol must be this late, since it may have waited behind all the tries of a message or two.
