@@ -6,7 +6,10 @@ use std::{
     ops::Range,
 };
 
-use super::timeline::{Seconds, Timeline, Timelines, Traffic};
+use super::{
+    shares::Shares,
+    timeline::{Seconds, Timeline, Timelines, Traffic},
+};
 use crate::{
     history::{Happening, Line},
     scenario::{SHORE, Station, Version},
@@ -83,6 +86,7 @@ impl Display for Explanation<'_> {
             release.laggards(f, "its first symbol", |boat| boat.first_symbol)?;
             release.laggards(f, "the whole delta", |boat| boat.delivered)?;
             release.busiest_air(f)?;
+            release.phases(f)?;
             boats.iter().take(self.slowest).try_for_each(|&boat| release.boat(f, boat))?;
             writeln!(f)?;
         }
@@ -176,6 +180,23 @@ impl Release<'_> {
         let worst =
             worst.map(|&(lag, boat, remark)| format!("{} {lag:.0} s{remark}", self.timelines.name(boat)));
         writeln!(f, "  Furthest behind a neighbour for {what}: {}.", worst.collect::<Vec<_>>().join(", "))
+    }
+
+    /// When half, nine tenths and all of the boats had passed each milestone, and what they did until nine tenths held the delta.
+    fn phases(&self, f: &mut Formatter) -> fmt::Result {
+        let mut phase = |what: &str, when: fn(&Milestones) -> Option<Seconds>| {
+            let boats = self.timelines.scenario.chart.boats();
+            let mut times = Vec::from_iter(boats.map(|it| when(&self.milestones[it]).unwrap_or(f64::INFINITY)));
+            times.sort_by(f64::total_cmp);
+            let [half, most, all] = [5, 9, 10].map(|tenths| times[(times.len() * tenths).div_ceil(10) - 1]);
+            let [a, b, c] = [half, most, all].map(|time| time - self.span.start);
+            writeln!(f, "  Half, 90% and all had {what} after {a:.1}, {b:.1} and {c:.1} s.").map(|()| most)
+        };
+        phase("the manifest", |boat| boat.manifest)?;
+        phase("a first symbol", |boat| boat.first_symbol)?;
+        let most = phase("the whole delta", |boat| boat.delivered)?;
+        writeln!(f, "  Until 90% had it, the average boat's radio:")?;
+        Shares { timelines: self.timelines, span: self.span.start..most.min(self.span.end) }.fmt(f)
     }
 
     /// A crowd that drowns itself in talk slows the boats behind it more than its own.

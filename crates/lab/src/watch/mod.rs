@@ -3,6 +3,7 @@
 
 mod draw;
 mod explain;
+mod shares;
 mod timeline;
 mod trace;
 

@@ -48,6 +48,7 @@ pub(super) struct Traffic {
     pub span: Range<Seconds>,
     pub messages_sent: u32,
     pub messages_heard: u32,
+    pub symbols_sent: u32,
     pub symbols_heard: u32,
     pub symbols_needed: u32,
     /// The last chunk that it sent a symbol of.
@@ -77,6 +78,7 @@ impl<'a> Timelines<'a> {
                 span,
                 messages_sent: count("messages_sent"),
                 messages_heard: count("messages_heard"),
+                symbols_sent: count("symbols_sent"),
                 symbols_heard: count("symbols_heard"),
                 symbols_needed: count("symbols_needed"),
                 sent: (count("symbols_sent") > 0).then(|| note.number("chunk")),

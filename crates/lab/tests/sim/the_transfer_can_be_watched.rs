@@ -85,6 +85,23 @@ fn every_strategy_is_explained_and_drawn() {
 }
 
 #[test]
+fn the_phases_and_the_shares_of_time_agree_with_the_report() {
+    let scenario = scenario(RADIOS[0], &[release("at = '0s'", 2, "")], "");
+    let (_, outcome, text) = watch(&scenario);
+    let figures = |words: &str| -> Vec<f64> {
+        let line = text.lines().find(|line| line.contains(words)).unwrap();
+        line.split([' ', ',', '%']).filter(|it| it.contains('.')).filter_map(|it| it.parse().ok()).collect()
+    };
+    let times = figures("had the whole delta");
+    assert!(times.is_sorted() && (times[2] - outcome.report.releases[0].last_s.unwrap()).abs() < 0.1, "{text}");
+    // A boat that holds the delta has spent at least the delta's airtime in hearing it.
+    let airtime = scenario.releases().next().unwrap().delta.0 as f64 * 8.0 / scenario.radio.rate.0 as f64;
+    let needed = figures("By its symbols")[1] / 100.0 * times[1];
+    assert!((0.9..1.4).contains(&(needed / airtime)), "{needed} s for {airtime} s in {text}");
+    assert!((figures("By its rounds").iter().sum::<f64>() - 100.0).abs() < 0.5, "{text}");
+}
+
+#[test]
 fn the_explanation_finds_what_was_done_to_a_boat() {
     for (fault, cure, cause) in
         [("cut", "heal", "manifest"), ("kill", "start", "down"), ("pause", "resume", "down")]
