@@ -186,7 +186,8 @@ impl Release<'_> {
     fn phases(&self, f: &mut Formatter) -> fmt::Result {
         let mut phase = |what: &str, when: fn(&Milestones) -> Option<Seconds>| {
             let boats = self.timelines.scenario.chart.boats();
-            let mut times = Vec::from_iter(boats.map(|it| when(&self.milestones[it]).unwrap_or(f64::INFINITY)));
+            let mut times =
+                Vec::from_iter(boats.map(|it| when(&self.milestones[it]).unwrap_or(f64::INFINITY)));
             times.sort_by(f64::total_cmp);
             let [half, most, all] = [5, 9, 10].map(|tenths| times[(times.len() * tenths).div_ceil(10) - 1]);
             let [a, b, c] = [half, most, all].map(|time| time - self.span.start);

@@ -26,7 +26,8 @@ impl Display for Shares<'_> {
         )?;
         let mut outcomes = BTreeMap::<&str, f64>::new();
         for round in self.boats().flat_map(|boat| &boat.rounds) {
-            *outcomes.entry(&self.timelines.kinds[round.kind].1).or_default() += self.percent(self.within(&round.span));
+            *outcomes.entry(&self.timelines.kinds[round.kind].1).or_default() +=
+                self.percent(self.within(&round.span));
         }
         write!(f, "    By its rounds: ")?;
         outcomes.iter().try_for_each(|(outcome, percent)| write!(f, "{percent:.1}% {outcome}, "))?;
@@ -52,8 +53,9 @@ impl Shares<'_> {
     /// The percentage that these symbols were on the air.
     fn airtime(&self, symbols: fn(&Traffic) -> u32) -> f64 {
         let traffic = self.boats().flat_map(|boat| &boat.traffic);
-        let count: f64 =
-            traffic.map(|it| f64::from(symbols(it)) * self.within(&it.span) / (it.span.end - it.span.start)).sum();
+        let count: f64 = traffic
+            .map(|it| f64::from(symbols(it)) * self.within(&it.span) / (it.span.end - it.span.start))
+            .sum();
         self.percent(count * seconds(self.timelines.scenario.radio.airtime(MAX_DATAGRAM)))
     }
 }

@@ -93,7 +93,10 @@ fn the_phases_and_the_shares_of_time_agree_with_the_report() {
         line.split([' ', ',', '%']).filter(|it| it.contains('.')).filter_map(|it| it.parse().ok()).collect()
     };
     let times = figures("had the whole delta");
-    assert!(times.is_sorted() && (times[2] - outcome.report.releases[0].last_s.unwrap()).abs() < 0.1, "{text}");
+    assert!(
+        times.is_sorted() && (times[2] - outcome.report.releases[0].last_s.unwrap()).abs() < 0.1,
+        "{text}"
+    );
     // A boat that holds the delta has spent at least the delta's airtime in hearing it.
     let airtime = scenario.releases().next().unwrap().delta.0 as f64 * 8.0 / scenario.radio.rate.0 as f64;
     let needed = figures("By its symbols")[1] / 100.0 * times[1];
