@@ -12,17 +12,21 @@ use crate::tdma::phase;
 
 const PHASES: usize = phase::PHASES as usize;
 
-// A boat that is left out costs one at first. The other costs were tuned on drawn fleets, in journal entry 670.
+// A boat that is left out costs one at first. The other costs were tuned on drawn fleets, in journal entries 670 and 711.
 const COST_OF_A_ROUND: f64 = 1.0;
-const COST_OF_A_SENDER: f64 = 0.3;
+const COST_OF_A_SENDER: f64 = 0.1;
 /// For each round that any sender comes later than its hops demand. This guides the search where the last boat does not.
 const COST_OF_A_WAIT: f64 = 0.05;
 /// A try that costs this much more is kept about one time in three.
 const TEMPERATURE: f64 = 0.15;
 /// After so many tries, the boats that are left out grow dearer by about `RISE`, and all earlier rises fade by `FADE`.
 const TRIES_A_RISE: u32 = 100;
-const RISE: f64 = 2.0;
+const RISE: f64 = 5.0;
 const FADE: f64 = 0.99;
+/// The share of bridges that add a sender, which takes its chunks from a near one. The rest move the near one.
+const ADDED_BRIDGES: f64 = 0.75;
+/// The chance that a sender which is moved must stay in range of each sender that it reached.
+const KEPT_LINKS: f64 = 0.8;
 /// More tries than this seldom helped.
 const MAX_TRIES: u32 = 200_000;
 /// Once no sender needs to wait, this many more tries go to doing with fewer senders.
@@ -140,9 +144,35 @@ impl Search {
         let left_out = rng.choice(&self.current.left_out).copied().filter(|_| rng.f64() < 0.7);
         let mut place = left_out.unwrap_or_else(|| senders[rng.usize(..senders.len())].station);
         for _ in 0..self.rng.usize(1..=3) {
-            place = self.change(&mut senders, place).unwrap_or(place);
+            let change = if self.rng.bool() { Self::bridge } else { Self::change };
+            place = change(self, &mut senders, place).unwrap_or(place);
         }
         senders
+    }
+
+    /// Adds or moves a sender so that it reaches this `place`, and returns its station. In a crowd few boats reach both the
+    /// relay before and the relay after, so a boat that is drawn blindly is seldom one of them.
+    fn bridge(&mut self, senders: &mut Vec<Sender>, place: usize) -> Option<usize> {
+        let (Self { rng, links: Links { reaches, .. }, .. }, mut anchors) = (&mut *self, senders.clone());
+        let mut candidates = reaches[place].clone();
+        let is_near = |it: &Sender| it.station != place && !reaches[it.station].is_disjoint(&candidates);
+        let near = rng.choice(Vec::from_iter(senders.iter().copied().filter(is_near)))?;
+        let phase = if near.station == SHORE || rng.f64() < ADDED_BRIDGES {
+            anchors = vec![near];
+            (near.phase + 1) % PHASES
+        } else {
+            anchors.retain(|it| reaches[near.station].contains(it.station) && rng.f64() < KEPT_LINKS);
+            rng.shuffle(&mut anchors);
+            senders.retain(|&it| it != near);
+            near.phase
+        };
+        for anchor in anchors.iter().map(|it| &reaches[it.station]) {
+            if !candidates.is_disjoint(anchor) {
+                candidates.intersect_with(anchor);
+            }
+        }
+        let station = rng.choice(Vec::from_iter(candidates.ones()))?;
+        Some(self.put(senders, Sender { station, phase }))
     }
 
     /// Adds, drops, retimes or replaces a sender near this `place`, and returns the station that it changed.
