@@ -23,8 +23,9 @@ const DOUBTFUL_METRES: f64 = 20.0;
 const UNSEEN_RANGE: f64 = 1.003;
 /// The share of the boats that must have a position, and be reached in no more hops than they have said.
 const MIN_REACHED: f64 = 0.98;
-/// The share that must be reached in just as many. A boat that reports as it starts may not know its shortest way yet.
-const MIN_AGREEING: f64 = 0.7;
+/// The share that must be reached in just as many. A boat that reports as it starts may not know its shortest way yet,
+/// and a third of a fleet with large crowds can do so.
+const MIN_AGREEING: f64 = 0.5;
 
 /// Stations are numbered by their places in `boats`, and shore is the first.
 pub(super) struct Links {

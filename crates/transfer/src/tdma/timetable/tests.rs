@@ -24,6 +24,18 @@ impl Fleet {
         Self::new([[0.9, 0.1], [0.9, -0.1], [3.3, 0.0], [4.2, 0.0], [5.1, 0.0]].into_iter().chain(crowd))
     }
 
+    /// Two chains leave a crowd of 600, and only one of its boats reaches both.
+    fn fork() -> Self {
+        let mut rng = Rng::with_seed(1);
+        let sides = [0.3, -0.4].into_iter().cycle().take(600);
+        let crowd = sides.map(|side| [1.7 + 0.1 * rng.f64(), side + 0.1 * rng.f64()]);
+        Self::new(
+            [[0.9, 0.0], [1.8, 0.0], [2.2, 0.8], [2.2, -0.8], [2.7, 1.5], [2.7, -1.5]]
+                .into_iter()
+                .chain(crowd),
+        )
+    }
+
     fn in_range(&self, of: usize) -> impl Iterator<Item = usize> {
         let [x, y] = self.0[of];
         (0..self.0.len()).filter(move |&it| it != of && (self.0[it][0] - x).hypot(self.0[it][1] - y) <= 1.0)
@@ -50,10 +62,15 @@ impl Fleet {
         (1..self.0.len()).map(report).collect()
     }
 
+    fn shore(&self) -> World {
+        let mut shore = World::new(0);
+        self.in_range(0).for_each(|it| shore.neighbours.greeted(shore.now, BoatId(it as u16), 0));
+        shore
+    }
+
     /// Shore's timetable from this map, or why there was no search.
     fn plan(&self, map: Vec<Whereabouts>) -> Result<Timetable, &'static str> {
-        let (mut shore, mut planner) = (World::new(0), Planner { map: map.into(), ..Planner::default() });
-        self.in_range(0).for_each(|it| shore.neighbours.greeted(shore.now, BoatId(it as u16), 0));
+        let (mut shore, mut planner) = (self.shore(), Planner { map: map.into(), ..Planner::default() });
         planner.start(&mut shore.cx(), false);
         while planner.deadline() < Time::NEVER {
             planner.poll(planner.deadline());
@@ -89,6 +106,21 @@ fn a_timetable_brings_a_chunk_to_every_boat() {
     for fleet in (1..=5).map(Fleet::harbour) {
         assert!(fleet.is_served_by(&fleet.plan(fleet.map()).unwrap()));
     }
+}
+
+#[test]
+fn the_one_boat_that_can_feed_two_chains_is_found_in_fewer_tries_than_its_crowd_has_boats() {
+    let fleet = Fleet::fork();
+    let mut search = Search::new(Links::new(BoatId::SHORE, &fleet.shore().neighbours, &fleet.map()).unwrap());
+    (0..500).for_each(|_| search.step());
+    assert!(fleet.is_served_by(&Timetable { tag: 0, senders: search.best().unwrap() }));
+}
+
+#[test]
+fn a_map_counts_although_a_third_of_the_boats_reported_before_they_knew_their_shortest_way() {
+    let (fleet, mut map) = (Fleet::harbour(1), Fleet::harbour(1).map());
+    map.iter_mut().step_by(3).for_each(|it| it.hops += 1);
+    assert!(fleet.is_served_by(&fleet.plan(map).unwrap()));
 }
 
 #[test]
