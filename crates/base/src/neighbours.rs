@@ -219,6 +219,10 @@ impl Neighbours {
         }
     }
 
+    pub fn has_uplink(&self) -> bool {
+        self.has_uplink
+    }
+
     pub fn set_uplink(&mut self, has_uplink: bool) {
         self.has_uplink = has_uplink;
         self.count_hops();

@@ -3,6 +3,9 @@
 //! The first chunk goes out in the [probe](super::probe), before there are control slots. Each small frame that a boat
 //! at the second hop sends then destroys a symbol at the very relay that is to feed it, and a crowd's hellos and reports
 //! destroy a quarter of them. A relay that falls short passes the chunk on three rounds late, and never catches up.
+//!
+//! A gateway may have the whole delta by the backhaul within a second, and holds it back for as long. Otherwise every gateway
+//! would probe and start a schedule, and each schedule's symbols would drown the control slots in which they could merge.
 
 use driftnet_base::{StreamId, Time};
 
@@ -35,6 +38,11 @@ impl QuietStart {
 
     pub fn is_quiet(&self, now: Time) -> bool {
         now < self.until
+    }
+
+    /// Whether this boat must offer no chunks yet, although it may have them.
+    pub fn holds_back(&self, cx: &Context) -> bool {
+        cx.neighbours.has_uplink() && self.is_quiet(cx.now)
     }
 }
 

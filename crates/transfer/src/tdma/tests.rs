@@ -120,6 +120,21 @@ fn a_boat_joins_on_two_beacons_that_agree_and_not_on_an_altered_one() {
 }
 
 #[test]
+fn a_gateway_that_gets_a_large_delta_at_once_waits_for_a_schedule_before_it_offers_any() {
+    let mut boat = Boat::new();
+    boat.world.neighbours.set_uplink(true);
+    (boat.world.delta.layout.chunks, boat.world.delta.want) = (42, (0..42).collect());
+    boat.tdma.handle(&mut boat.world.cx(), Input::Changed);
+    boat.world.hold_a_delta();
+    let refusals = [seconds(1), timers::MAX_QUIET_START].map(|wait| {
+        boat.world.now += wait;
+        boat.hear_ask(SCHEDULE.stream);
+        boat.count("not_sent", "no_air_for_a_pull")
+    });
+    assert_eq!(refusals, [1, 1]);
+}
+
+#[test]
 fn a_boat_that_the_schedule_sends_nothing_asks_its_neighbours_in_the_end() {
     let mut boat = Boat::new();
     let asks = [seconds(10), seconds(200)].map(|span| {
