@@ -1,6 +1,6 @@
 # Why a slow backhaul was quicker
 
-**The problem.** With a tenth of the archipelago's boats as gateways, the main job took 645 s on a backhaul of 1 Gbps, and 572 s on one of 20 Mbps. **The cause is found, and not mended.**
+**The problem.** With a tenth of the archipelago's boats as gateways, the main job took 645 s on a backhaul of 1 Gbps, and 572 s on one of 20 Mbps. This entry finds one cause. [Entry 712](712-gateways-were-taken-for-liars.md) finds another, mends both, and shows that the part chunks below were only a symptom.
 
 We played it on the 300 boats of `coast-9.csv`, with 30 random gateways and seed 1, and traced the schedules and the winners.
 

@@ -678,7 +678,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md#fragments) |
 | 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | fixed | [642](../642-frames-and-bytes-together.md) |
 | 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | fixed | [642](../642-frames-and-bytes-together.md) |
-| 26. Found since 0.3.0 | Gateways on a quick backhaul start rival schedules, and the part chunks that those leave slow the whole release | open | [671](../671-why-a-slow-backhaul-was-quicker.md) |
+| 26. Found since 0.3.0 | Gateways on a quick backhaul start rival schedules, and their neighbours take them for liars and ignore their claims | fixed | [712](../712-gateways-were-taken-for-liars.md) |
+| 26. Found since 0.3.0 | Shore finds no timetable for some fleets that have one, or doubts a true map, and they take over 900 s | fixed | [711](../711-the-fleets-that-got-no-timetable.md) |
 | 26. Found since 0.3.0 | Beside even traffic with no gates, a narrow fleet turns wary, and a link can carry just over two copies | open | [670](../670-a-timetable-from-shore.md#in-the-simulator) |
 | 26. Found since 0.3.0 | When a fleet turns wary, a crowd can drown a lone relay's licence, and nobody serves the relay for over a minute | open | [663](../663-a-relays-licence-was-drowned.md) |
 | 26. Found since 0.3.0 | On a line, about one run in thirty keeps a small release behind a large one for over two minutes | open | [670](../670-a-timetable-from-shore.md#a-small-release-on-a-line) |

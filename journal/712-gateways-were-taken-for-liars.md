@@ -1,0 +1,38 @@
+# Gateways were taken for liars
+
+**The problem.** Gateways on a quick backhaul were slower than on a slow one. [Entry 671](671-why-a-slow-backhaul-was-quicker.md) blamed rival schedules, and the part chunks that they leave.
+All runs here are of the 300 boats of `coast-9.csv` with 30 random gateways, and 45 MB. A run varies by about 15 s.
+
+| With 1 Gbps, seed 1 | Seconds | Schedules | Parts in a turn besides the longest, in the sixth minute |
+|---|--:|--:|--:|
+| As it was, with 20 Mbps | 451 | 1 | 0.2 |
+| As it was | 578 | 8 | 1.8 |
+| Gateways send in order, as boats with a quicker radio do | 636 | 18 | 1.4 |
+| Only shore may answer an ask | 537 | 1 | 1.3 |
+| **Gateways offer nothing until a schedule comes, or for up to 20 s** | 518 | 1 | 1.9 |
+| That, and a plan is charged for each chunk that it leaves unfinished | 520 | 1 | 0.2 |
+| That wait, and gateways send in order; all boats do, more strictly | 538; 565 | 1 | 1.3, in the first |
+| That wait, and each gateway begins at a chunk of its own; at a new one in each round | 526; 533 | 1 | 0.9; 1.7 |
+| Those two, with that charge too | 509; 512 | 1 | 0.1 |
+| That wait, and steps twice as long; no learning of interferers | 557; 511 | 1 | |
+| That wait, and no check of promises at all | 459 | 1 | |
+| **That wait, and a boat at hop 1 is never taken to boast** | 475 | 1 | |
+
+The rejected rules are on the branches `s4-slow-whole-turns` and `s4-slow-chunk-order`.
+
+## The wrong guesses
+
+The wait leaves one schedule, which every boat joins within 10 s, for up to 207 s before. Refusing asks was not enough, since the asks themselves spoilt shore's probe, and rounds were then a quarter too long for 90 s.
+
+But turns still split with one schedule, so rival schedules were not why. A plan that prefers whole turns ended the splits and gained nothing, so they were a symptom. We then guessed that gateways should send in order, and
+when that was worse, that they should not. A slow backhaul does leave each with different chunks, but copying that gained nothing either.
+
+## The cause
+
+The fleet's counters showed it: two neighbours had won the same round 28 times with 1 Gbps, and twice with 20 Mbps. In the trace the stronger was nearly always a gateway. It repeated its claim three times in every step,
+and the weaker boat never withdrew.
+
+A neighbour whose first beacon is over four chunks ahead, at the start of a release, is taken to be boasting. Its claims are ignored until it is heard to send. A gateway with a quick backhaul has all 42 chunks by then.
+Boats sent beside it, both turns fell short, and boats then learnt of interferers that did not exist.
+
+A boat that says it is one hop from shore is now spared that check, and gateways do say so. A liar can say so too. But it could already pass the check by sending one modest beacon first, and it still loses its say after two empty rounds.
