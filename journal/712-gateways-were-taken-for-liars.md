@@ -16,7 +16,7 @@ All runs here are of the 300 boats of `coast-9.csv` with 30 random gateways, and
 | Those two, with that charge too | 509; 512 | 1 | 0.1 |
 | That wait, and steps twice as long; no learning of interferers | 557; 511 | 1 | |
 | That wait, and no check of promises at all | 459 | 1 | |
-| **That wait, and a boat at hop 1 is never taken to boast** | 475 | 1 | |
+| That wait, and a boat at hop 1 is never taken to boast | 475 | 1 | |
 
 The rejected rules are on the branches `s4-slow-whole-turns` and `s4-slow-chunk-order`.
 
@@ -35,4 +35,5 @@ and the weaker boat never withdrew.
 A neighbour whose first beacon is over four chunks ahead, at the start of a release, is taken to be boasting. Its claims are ignored until it is heard to send. A gateway with a quick backhaul has all 42 chunks by then.
 Boats sent beside it, both turns fell short, and boats then learnt of interferers that did not exist.
 
-A boat that says it is one hop from shore is now spared that check, and gateways do say so. A liar can say so too. But it could already pass the check by sending one modest beacon first, and it still loses its say after two empty rounds.
+We first spared every boat that says it is one hop from shore, as gateways do. That failed the test of a signed liar beside shore. So a boat is spared only if it also does not hear shore, and only while the fleet is not wary.
+A gateway in shore's range is thus doubted as before. A liar can pose as a gateway. But it could already pass the check by sending one modest beacon first, and it still loses its say after two empty rounds.
