@@ -19,7 +19,7 @@ impl Display for Shares<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(
             f,
-            "    By its symbols: {:.1}% sending, {:.1}% hearing chunks that it lacked, {:.1}% hearing others.",
+            "    By its symbols, {:.1}% sending, {:.1}% hearing chunks that it lacked, {:.1}% hearing others.",
             self.airtime(|it| it.symbols_sent),
             self.airtime(|it| it.symbols_needed),
             self.airtime(|it| it.symbols_heard - it.symbols_needed),
@@ -29,7 +29,7 @@ impl Display for Shares<'_> {
             *outcomes.entry(&self.timelines.kinds[round.kind].1).or_default() +=
                 self.percent(self.within(&round.span));
         }
-        write!(f, "    By its rounds: ")?;
+        write!(f, "    By its rounds, ")?;
         outcomes.iter().try_for_each(|(outcome, percent)| write!(f, "{percent:.1}% {outcome}, "))?;
         writeln!(f, "{:.1}% outside any.", 100.0 - outcomes.values().sum::<f64>())
     }
