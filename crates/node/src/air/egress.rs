@@ -213,6 +213,10 @@ impl Egress {
         self.account.change_limit(|limit| limit.room = share);
     }
 
+    pub fn is_yielding(&self) -> bool {
+        self.terms().is_yielding()
+    }
+
     /// Keeps deliveries to what an operator has ordered.
     pub fn obey(&mut self, order: Allowance) {
         self.account.change_limit(|limit| limit.order = order);
@@ -389,7 +393,8 @@ impl Egress {
 
     /// Call for each symbol that is heard.
     pub fn saw_symbol(&mut self, now: Time) {
-        let run = self.symbols.filter(|_| self.symbols_within(now, timers::IDLE_AFTER));
+        let run =
+            self.symbols.filter(|_| self.symbols_within(now, self.in_slower_rounds(timers::IDLE_AFTER)));
         self.symbols = Some((run.map_or(now, |(first, _)| first), now));
     }
 
@@ -402,7 +407,17 @@ impl Egress {
     pub fn is_busy(&self, now: Time) -> bool {
         // A release takes as much longer as the limit is below the cap.
         let longest = timers::MAX_BUSY.mul_f64(self.radio.share / self.limit());
-        self.symbols.is_some_and(|(first, last)| now - last < timers::IDLE_AFTER && now - first < longest)
+        let idle_after = self.in_slower_rounds(timers::IDLE_AFTER);
+        self.symbols.is_some_and(|(first, last)| now - last < idle_after && now - first < longest)
+    }
+
+    /// A wait that suits the rounds of a silent channel, made as much longer as other traffic makes those.
+    pub fn in_slower_rounds(&self, wait: Duration) -> Duration {
+        wait.mul_f64(self.slowdown_by_traffic())
+    }
+
+    pub fn slowdown_by_traffic(&self) -> f64 {
+        self.terms().slowdown_by_traffic()
     }
 
     /// When the radio's queue, which nobody can see, should be empty. Symbols wait for it, so that a rollback never

@@ -7,6 +7,8 @@ use super::timers;
 
 /// The most share of an order's spells within a cap's own. Two senders that defer to each other then fit in those.
 const WITHIN_A_CAP: f64 = 0.5;
+/// Other traffic spoils symbols, so a round may have this many times as many.
+const MORE_SYMBOLS: f64 = 1.75;
 
 pub(super) struct Limit {
     /// Its share is the config's cap.
@@ -26,6 +28,15 @@ impl Limit {
     pub fn share(&self) -> f64 {
         let room = if self.order == Allowance::All { 1.0 } else { self.room };
         room.min(self.ordered()).max(LEAST_SHARE).min(self.radio.share)
+    }
+
+    pub fn is_yielding(&self) -> bool {
+        self.room < 1.0 && self.order != Allowance::All
+    }
+
+    /// How many times as long a schedule's round may be, for the sake of other traffic.
+    pub fn slowdown_by_traffic(&self) -> f64 {
+        if self.is_yielding() { MORE_SYMBOLS / self.room.max(LEAST_SHARE) } else { 1.0 }
     }
 
     /// The spells that a schedule's sender keeps to, given those that other traffic calls for.

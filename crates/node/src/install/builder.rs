@@ -84,6 +84,8 @@ pub(crate) struct BuildInputs<'a> {
     pub unseen: Option<&'a Release>,
     /// What a byte of a whole model costs to fetch, in bytes of a delta.
     pub model_cost: u64,
+    /// How many times as long a chunk may take to come, because of other traffic.
+    pub slowdown: f64,
     /// The models that are waiting to be verified.
     pub doubted: &'a [ReleaseId],
     pub pause: Pause,
@@ -123,7 +125,7 @@ impl Builder {
         if goals.to_build.iter().all(|goal| installed.has(goal) || inputs.pause.withholds(goal, installed)) {
             self.progress_at = inputs.now;
             self.starving = false;
-        } else if inputs.now - self.progress_at >= self.starved_after {
+        } else if inputs.now - self.progress_at >= self.starved_after.mul_f64(inputs.slowdown) {
             self.starving = true;
         }
         let mut plan =

@@ -61,8 +61,9 @@ impl FloodTimer {
                 *since = cx.now;
                 return false;
             }
-            _ if is_busy(cx, interface) => ROUTINE_TIMEOUT_WHILE_BUSY,
-            _ => ROUTINE_TIMEOUT,
+            // Relays hold routine reports until their own downloads end.
+            _ if is_busy(cx, interface) => interface.egress.in_slower_rounds(ROUTINE_TIMEOUT_WHILE_BUSY),
+            _ => interface.egress.in_slower_rounds(ROUTINE_TIMEOUT),
         };
         let (on_its_way, in_a_queue) = match priority {
             Priority::Alarm => (Duration::ZERO, Duration::ZERO),
@@ -83,4 +84,38 @@ impl FloodTimer {
 fn time_to_shore(interface: &Interface) -> Duration {
     let hops = interface.neighbours.hops();
     if hops < UNREACHABLE { TIMEOUT_PER_HOP * hops.into() } else { Duration::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::{BoatId, Radio, RadioKind, RadioNumber, seconds};
+    use driftnet_release::{FleetId, FrameKey, Hash, Secret, Version};
+
+    use super::*;
+    use crate::{air::Interfaces, context::Prover};
+
+    /// After how many seconds an awaited boat floods its report, when other traffic leaves deliveries this `share`.
+    fn floods_after(priority: Priority, share: f64) -> Option<u64> {
+        let (first, kind) = (RadioNumber::FIRST, RadioKind::Channel);
+        let (key, fleet) = (Secret::from_seed([1; 32]), FleetId(Hash::of(b"fleet")));
+        let prover = Prover::new(key, Default::default(), fleet, &[(first, kind)]);
+        let mut cx = Context::new(BoatId(1), &FrameKey([0; 32]), prover, 1, Time(0));
+        let radio = Radio { kind, bits_per_second: 2_000_000, share: 1.0 };
+        let mut interfaces = Interfaces::new(&mut cx, [(first, radio)].into_iter());
+        interfaces[0].egress.leave_room(share);
+        let (mut timer, state) = (FloodTimer::default(), State::of_a_relay(Version(1)));
+        let stamp = Stamp { number: 1, shore_boot: 1 };
+        timer.notice(cx.now, Some(&MissingList { stamp, ..MissingList::default() }));
+        (0..1000).find(|&second| {
+            cx.now = Time(0) + seconds(second);
+            timer.runs_out(&cx, &interfaces[0], priority, &state, Page::default())
+        })
+    }
+
+    #[test]
+    fn beside_other_traffic_only_a_routine_report_is_flooded_later() {
+        let waits =
+            |share| [Priority::Alarm, Priority::Urgent, Priority::Soon].map(|it| floods_after(it, share));
+        assert_eq!([1.0, 0.5].map(waits), [[20, 20, 75].map(Some), [20, 20, 263].map(Some)]);
+    }
 }

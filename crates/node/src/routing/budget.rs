@@ -64,7 +64,8 @@ pub(crate) fn is_busy(cx: &Context, interface: &Interface) -> bool {
 pub(crate) fn is_downloading(cx: &Context, interface: &Interface) -> bool {
     cx.gained.is_some_and(|(gain, at)| {
         let expects_a_lull = gain == Gain::Manifest || interface.radio.kind == RadioKind::Channel;
-        (cx.lacks_chunks && expects_a_lull || is_busy(cx, interface)) && cx.now - at < DOWNLOAD_STALL_TIMEOUT
+        (cx.lacks_chunks && expects_a_lull || is_busy(cx, interface))
+            && cx.now - at < interface.egress.in_slower_rounds(DOWNLOAD_STALL_TIMEOUT)
     })
 }
 

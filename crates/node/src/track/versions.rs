@@ -58,6 +58,7 @@ impl Track {
                 .back_in_demand(retention.deltas)
                 .filter(|it| table.held(it, Part::Delta).is_none_or(|held| held.is_empty())),
             model_cost,
+            slowdown: interfaces.homeward().egress.slowdown_by_traffic(),
             doubted: &self.scrubber.doubted(),
             pause: Pause::of(cx, ledger, installed, activator.stop().is_some()),
         };

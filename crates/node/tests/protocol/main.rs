@@ -65,6 +65,7 @@ mod only_shore_may_ask_a_question;
 mod only_signed_flooded_reports_are_passed_on;
 mod records_merge_in_any_order;
 mod records_stay_bounded;
+mod reports_leave_room_for_other_traffic;
 mod rollout_survives_bad_timing;
 mod stolen_keys_do_limited_harm;
 mod talk_does_not_grow_with_the_crowd;
