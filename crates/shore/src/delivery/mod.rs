@@ -26,7 +26,7 @@ use crate::timers::LATELY;
 
 /// When a curve has this many points, every other one is dropped.
 const MAX_POINTS: usize = 512;
-/// After this long, boats report whether or not the air is free.
+/// After this long at the radios' full speed, boats report whether or not the air is free.
 const LONGEST_QUIET_S: u64 = 1800;
 /// A release is taken to be moving for this long, while no boat has said how fast.
 const FIRST_READING_S: u64 = 300;
@@ -164,7 +164,8 @@ impl Tracker {
         let delivery = &mut self.delivery;
         delivery.elapsed_s = elapsed_s as u64;
         let moving_s = takes_s.map_or(FIRST_READING_S.min(delivery.elapsed_s), |takes_s| takes_s as u64);
-        delivery.moving_s = delivery.moving_s.max(moving_s.min(LONGEST_QUIET_S));
+        let longest_s = (LONGEST_QUIET_S as f64 / self.speed.min(1.0)) as u64;
+        delivery.moving_s = delivery.moving_s.max(moving_s.min(longest_s));
 
         let runs = |report: &Report| report.state.running == Some(version);
         let holds = |it: &Report| runs(it) || it.state.newest == version && it.state.held_percent == 100;
@@ -187,5 +188,28 @@ impl Tracker {
         }
         // Some boats are always away, and some on the roster have never been switched on.
         timing.filter(|_| 10 * holding >= 9 * (heard.len() - silent) && 2 * holding > fleet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::seconds;
+    use driftnet_node::RadioKind;
+    use driftnet_release::Cut;
+
+    use super::*;
+
+    #[test]
+    fn boats_may_keep_quiet_for_as_much_longer_as_a_delivery_is_slowed() {
+        let is_out_of_contact = |speed: f64| {
+            let radio = Radio { kind: RadioKind::Channel, bits_per_second: 2_000_000, share: 1.0 };
+            let (mut tracker, now) =
+                (Tracker::new(Version(2), Time(0), Some(4000.0)), Time(0) + seconds(3000));
+            let cut = Cut { chunk_size: 1 << 20, expansion: 4 };
+            tracker.note_speed(Time(0), speed, false);
+            tracker.look(now, 1, &[], radio, Layout { len: 45_000_000, cut });
+            tracker.delivery.is_too_long(3000)
+        };
+        assert_eq!([1.0, 0.3].map(is_out_of_contact), [true, false]);
     }
 }
