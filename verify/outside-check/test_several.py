@@ -11,7 +11,7 @@ from events import Event
 from run import read
 from several import CHECKS, violations
 from several.history import History
-from several.shore_checks import given_without_a_majority
+from several.shore_checks import given_without_a_majority, nothing_crashes_or_takes_a_shore_for_a_stranger
 from several.token_checks import a_token_can_do_what_its_role_allows_and_no_more
 
 HERE = Path(__file__).resolve().parent
@@ -224,6 +224,13 @@ class Checks(unittest.TestCase):
                 Event(t=t, end=t, at="shore", token="view", request="GET /metrics", code=code)
             ]
             self.assertEqual(all(it[0] for it in a_token_can_do_what_its_role_allows_and_no_more(r)), is_kept)
+
+    def test_a_launcher_may_end_only_with_a_daemon_that_was_just_killed(self):
+        for t, rc, is_kept in [(10.9, 137, True), (11.1, 137, False), (10.9, 101, False)]:
+            r = History(SAMPLES[ApiAndUpgradeForgeries])
+            r.all["fault"] = [Event(t=9, end=10, at="b0", what="daemon_down")]
+            r.all["exit"] = [Event(kind="exit", t=t, at="b0", rc=rc)]
+            self.assertEqual(all(it[0] for it in nothing_crashes_or_takes_a_shore_for_a_stranger(r)), is_kept)
 
     def test_the_list_of_promises_names_each_beside_its_promises(self):
         rows = dict(re.findall(r"^\| (\d+) \|(.*)$", (HERE.parent / "promises.md").read_text(), re.M))

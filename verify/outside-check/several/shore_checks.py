@@ -218,7 +218,8 @@ def every_shore_notifies_a_completion_under_one_id(r: History) -> Cases:
 def nothing_crashes_or_takes_a_shore_for_a_stranger(r: History) -> Cases:
     for e in r.all["exit"] + r.all["garble"]:
         # A launcher may end with the daemon that the check has killed, and leave the restart to systemd.
-        was_struck = any(f.what == "daemon_down" for f in r.faults([e.at], e.t, e.t))
+        # The check looks for an exit once a second, so it may note one just after that fault has ended.
+        was_struck = any(f.what == "daemon_down" for f in r.faults([e.at], e.t - SLACK, e.t))
         yield e.kind == "exit" and e.rc == 128 + SIGKILL and was_struck, f"at {r.when(e.t)}: {e}"
     for e in [it for it in r.entries.values() if it.action == "alerted"]:
         yield not any(it in str(e.detail) for it in ("twins", "second_shore", "cloned")), f"{e}"
