@@ -991,3 +991,19 @@ They shared eight cores with other tests of real daemons, and **every one was st
 
 "A deputy" marks a stop that came 20 s after a rollback, from a deputy that had lived through the check's power cut. That was the check's fault, and is corrected for the later seeds.
 The records of 10006 to 10008 were judged again after three errors in the new checks had been corrected, which entry 750 lists. None of the new checks then found a breach.
+
+The older kinds were then played on the same program and cores, with one more of the new.
+
+| Seed | Kind | Starved | Result |
+|---|---|---|---|
+| 10012 | `starts` | 152 of 441 s, 12 s | **Broken:** a boat with an empty `data/` logged a `disk_error`, "the bytes do not match the manifest", on a sound disk. It had version 1 again 5 s later. Not traced. |
+| 10013 | `api` | 129 of 614 s, 5 s | **Broken:** a cut-off shore refused a rollback by the API (AM). |
+| 10014 | `keys` | 101 of 366 s, 6 s | **Broken:** five needless stops after kills and old disks. Four were of a detector that was already off, as in entry 247. |
+| 10015 | `weather` | 658 of 1,019 s, 206 s | **Broken:** two boats reverted 33 and 34 s after contact, and a good rollout did not end under faults. In the calm another did not end in 240 s (AN). |
+| 10016 | `upgrades` | 344 of 974 s, 14 s | **Failed** by the false alarm of runs 9509 and 9803, about a launcher's exit. The check now allows for the second between its looks, and the record is then kept. |
+| 10018 | `moments` | 386 of 525 s, 13 s | All kept |
+
+- **AM. A shore that is cut off refuses every token once it hears of a revocation that it lacks.** It had been ready, and answered 503 from 11 s after the cut until the cut ended, saying that it was still starting.
+  From reading `proof.rs`, a boat's checkpoint had named a revocation from another shore. Shore cannot tell which token that was, so the refusal is sound, but the manual did not tell of it and the message was false. The check still counts it.
+- **AN. Shore lacked reports for two minutes in a calm.** All 27 staged boats had loaded the release within 5 s of the last stage, and 100 s later shore still awaited four. The relay was then under 3 s late.
+  That run has a false shore, so this is probably [the known bug](362-the-old-demands.md), but we did not trace it.

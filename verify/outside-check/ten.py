@@ -15,6 +15,8 @@ KINDS = (
     *("starts", "keys", "weather", "captured-rollouts", "api", "upgrades"),
     *("moments", "sharing", "images", "clocks"),
 )
+# With its usual five minutes of faults, this kind would take half as long again as any other.
+SHORTER = {"upgrades": ["--seconds", "180"]}
 RESULTS = ("All kept", "**Broken**", "**No verdict**")
 
 
@@ -30,7 +32,7 @@ def play(binary: Path, kind: str, seed: int, folder: Path) -> int:
         kind,
     ]
     with report.open("w") as file:
-        command += ["--out", str(report.with_suffix(".jsonl.xz"))]
+        command += ["--out", str(report.with_suffix(".jsonl.xz")), *SHORTER.get(kind, [])]
         code = subprocess.run(command, stdout=file, stderr=subprocess.STDOUT).returncode
     code, text = code if code in (0, 1) else 2, report.read_text()
     broken = [f"`{name}` ({count})" for name, count in re.findall(r"^BROKEN +(\w+) .*: (\d+) of", text, re.M)]
