@@ -43,4 +43,4 @@ since it is also carried into a folder that comes back, before any mark is writt
 
 The targets `entries`, `history` and `gate` are new. `air` now has a second radio, `disk` has the journal, the measurements and the checkpoint, and the new orders, routes, messages and config keys
 have seeds. Each of the 16 targets ran for two minutes on one core, built at `opt-level = 1`. They found no fault in the program, and one overflow in the targets' own keys.
-That is short: `control`, `disk` and `statements` run under 400 inputs a second.
+That is short: nine of them ran under 400 inputs a second.

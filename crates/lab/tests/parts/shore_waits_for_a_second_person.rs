@@ -30,7 +30,7 @@ fn shore_takes_no_step_with_a_rollout_from_before_the_rule_until_it_is_approved(
 /// The verdict must not wait for more canaries, which shore may no longer draw.
 #[test]
 fn but_it_recalls_that_release_if_its_only_canary_is_sick() {
-    let mut sea = Sea::rolling_out(plan(&[0.5, 100.0]));
+    let mut sea = Sea::rolling_out(plan(&[0.5, 50.0, 100.0]));
     sea.order(Order::RequireTwoPeople(true));
     assert_eq!(sea.canaries().len(), 1);
     assert!(sea.recalls(600, sick(|_| true)) && sea.shore.cohorts.len() == 1, "{}", sea.story());
