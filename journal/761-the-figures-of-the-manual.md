@@ -22,7 +22,7 @@ Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned 
 | The verdict | `verdicts --past --seed 76001 --rollouts 200 --boats N`, with 150 rollouts for 900 boats |
 
 Little has moved since 0.2.0. The caps of 0.3 and 0.2 on a channel took 4% and 5% longer than the means of then, and 20 Mbps took 7% longer, each on one seed, and we did not trace that.
-Reboots took 998 s, where three other seeds had taken 844 to 880.
+Links took 306, 305 and 315 s on the three seeds. Reboots took 998 s, where three other seeds had taken 844 to 880.
 
 The manual's table of the verdict leaves out three columns of the command's:
 
