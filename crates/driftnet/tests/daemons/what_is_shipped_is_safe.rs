@@ -38,7 +38,7 @@ fn a_command_that_runs_out_of_memory_does_not_stop_its_unit() {
 fn the_program_does_not_call_itself_by_an_earlier_releases_number() {
     let said = Harbour::new(&["auk"]).ok("--version");
     assert!(
-        said.starts_with("driftnet ") && !["0.1.0", "0.2.0"].iter().any(|it| said.contains(it)),
+        said.starts_with("driftnet ") && !["0.1.0", "0.2.0", "0.3.0"].iter().any(|it| said.contains(it)),
         "{said}"
     );
 }
