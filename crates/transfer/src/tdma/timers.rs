@@ -14,7 +14,7 @@ pub(super) const MAX_BATCH_TIME: Duration = seconds(1);
 /// How long a probe waits before its first batch, for each chunk that the manifest lists. Batches deafen the first hop,
 /// and a lone relay at the second must first fetch the manifest from there.
 pub(super) const PROBE_DELAY_PER_CHUNK: Duration = millis(30);
-/// The shortest time between pings. On a slow radio they are as far apart as a ping and its answer take.
+/// The shortest time between pings. They are further apart on a slow or capped radio.
 pub(super) const PING_INTERVAL: Duration = millis(6);
 /// The wait after a failed probe is drawn from this range. Holders that probe together fill each other's queues, and
 /// would otherwise all fail for ever.
