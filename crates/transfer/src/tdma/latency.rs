@@ -15,6 +15,8 @@ const SLOWEST: f64 = 1.25;
 
 pub(super) struct Pings {
     to: BoatId,
+    /// The most latency that this boat [believes](super::long_latency).
+    pub most_latency: u32,
     /// The first answer starts the count afresh, since pings until then may have waited behind our own symbols.
     is_answered: bool,
     sent: u32,
@@ -26,7 +28,13 @@ pub(super) struct Pings {
 
 impl Pings {
     pub fn new(to: BoatId) -> Self {
-        Self { to, is_answered: false, sent: 0, unanswered: BTreeSet::new(), trips: Vec::new() }
+        let (most_latency, unanswered) = (timers::USUAL_MAX_LATENCY_US, BTreeSet::new());
+        Self { to, most_latency, is_answered: false, sent: 0, unanswered, trips: Vec::new() }
+    }
+
+    /// Begins the count again, with this boat or else the same one.
+    pub fn begin_again(&mut self, to: Option<BoatId>) {
+        *self = Self { most_latency: self.most_latency, ..Self::new(to.unwrap_or(self.to)) };
     }
 
     pub fn are_enough(&self) -> bool {
@@ -53,9 +61,10 @@ impl Pings {
             return;
         }
         if !self.is_answered {
-            *self = Self { is_answered: true, ..Self::new(self.to) };
+            self.begin_again(None);
+            self.is_answered = true;
         // A longer trip has waited in a queue. A schedule on that figure would find every beacon early.
-        } else if now.wrapping_sub(sent) <= 2 * timers::MAX_LATENCY_US {
+        } else if now.wrapping_sub(sent) <= 2 * self.most_latency {
             self.trips.push((heard.wrapping_sub(sent) as i32, now.wrapping_sub(heard) as i32));
         }
     }

@@ -7,6 +7,7 @@ use driftnet_base::{BoatId, ChunkId, Fraction, MAX_DATAGRAM, Time, TokenBucket};
 use super::{
     Config, Message, Schedule,
     arrivals::Arrivals,
+    long_latency::LongLatency,
     probe::{BATCH, BATCH_LISTENERS, NEAR_THE_NOMINAL, Probe},
     timers,
     timing::Timing,
@@ -28,6 +29,7 @@ pub(super) struct Prober {
     /// What this boat's last probe measured.
     last_frame_time: Option<Duration>,
     pub cached: CachedEstimate,
+    pub long_latency: LongLatency,
     /// Until when this boat leaves the air to a neighbour's probe.
     quiet_until: Time,
     /// Until when it starts none of its own for that reason.
@@ -47,6 +49,7 @@ impl Prober {
             retry_at: Time::default(),
             last_frame_time: None,
             cached: CachedEstimate::default(),
+            long_latency: LongLatency::default(),
             quiet_until: Time::default(),
             waits_until: Time::default(),
             others_probe_until: Time::default(),
@@ -66,6 +69,7 @@ impl Prober {
         self.probe = Probe::new(cx, self.config, asker, chunk, cached);
         if let Some(probe) = &mut self.probe {
             probe.shares_the_air = cx.now < self.others_probe_until;
+            probe.allow_latency(self.long_latency.most());
         }
     }
 
@@ -145,6 +149,13 @@ impl Prober {
         match *message {
             Message::Ping { to, sent } if to == cx.id && self.may_answer(cx) => {
                 cx.broadcast(&Message::Pong { to: from, sent, heard: cx.now.0 as u32 });
+            }
+            Message::Pong { to, sent, .. } if to == cx.id => {
+                self.long_latency.hear_pong(cx.now, sent);
+                let Some(probe) = &mut self.probe else { return };
+                self.long_latency.consider(cx, (cx.now.0 as u32).wrapping_sub(sent) / 2);
+                probe.allow_latency(self.long_latency.most());
+                probe.hear(cx, from, message);
             }
             Message::TimeBatch { last } if topology.speaks(cx, BATCH_LISTENERS) && self.may_answer(cx) => {
                 if let Some(run) = arrivals.of(from)

@@ -36,10 +36,14 @@ pub(super) const MAP_AGE: Duration = seconds(600);
 
 // Keeping a schedule.
 
-/// The most latency that a schedule may claim, which is beyond that of the slowest radio tried.
-pub(super) const MAX_LATENCY_US: u32 = 800_000;
-/// The most that a schedule may allow for a beacon's latency and jitter together.
-pub(super) const MAX_DELAY_US: u32 = MAX_LATENCY_US + 200_000;
+/// The most latency that a boat believes on a neighbour's word. Boats on 0.3.0 keep no schedule with more.
+pub(super) const USUAL_MAX_LATENCY_US: u32 = 800_000;
+/// The most latency that a schedule may have, if the boat's own pings bear it out. A few rounds must still fit in a lease.
+pub(super) const MAX_LATENCY_US: u32 = 3_000_000;
+/// What a schedule may allow for a beacon's jitter, beyond the most latency that is believed.
+pub(super) const MAX_JITTER_US: u32 = 200_000;
+/// If none of those pings is answered in this time, the next word of a long latency brings more.
+pub(super) const LATENCY_CHECK_RETRY: Duration = seconds(7);
 /// The most that a schedule may add to every frame: a preamble as long as 802.11b's.
 pub(super) const MAX_OVERHEAD_US: u16 = 400;
 /// A schedule ends at this age, long before its clock could overflow.

@@ -111,7 +111,7 @@ impl Timing {
         // A coordinator that begins again does so under the same name, but with its clock put back.
         let has_begun_again = |earlier: &Self| {
             self.schedule.expires < earlier.schedule.expires
-                && self.clock.read(now) + u64::from(timers::MAX_DELAY_US) < earlier.clock.read(now)
+                && self.clock.read(now) + u64::from(self.limits.most_delay()) < earlier.clock.read(now)
         };
         if let Some(earlier) = earlier.filter(|it| name(&it.schedule) == name(&self.schedule))
             && !has_begun_again(earlier)
