@@ -24,6 +24,11 @@ const MIN_SCALE: f64 = 0.75;
 /// Steps for a bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
 const MIN_STEPS: u32 = 5;
 
+/// However few frames it is given, a round has more slots than this: a `delay` before each step, and one after the last.
+pub(super) fn fewest_slots(delay: u32, frame_time: u32) -> u32 {
+    (MIN_STEPS + 1) * delay.div_ceil(frame_time)
+}
+
 pub struct Round {
     pub span: Range<u64>,
     pub params: Params,
