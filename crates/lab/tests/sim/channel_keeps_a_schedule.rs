@@ -58,6 +58,13 @@ fn the_schedule_fits_itself_to_a_radio_that_it_was_told_nothing_about() {
     }
 }
 
+/// By pull alone this took over five floors.
+#[test]
+fn frames_that_take_over_a_second_still_go_by_a_schedule() {
+    let took = |seed| last(&play_seed(seed, "latency = '1200ms'", ""), "");
+    Figures::over_seeds(5, took).assert_under(Figures::median, 3.2, 1.3);
+}
+
 #[test]
 fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
     let deaf = play("", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.8\nboats = 'boat3'\n");

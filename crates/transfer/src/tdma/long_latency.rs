@@ -42,7 +42,8 @@ impl LongLatency {
     }
 
     fn check(&mut self, cx: &mut Context) {
-        let (sent, neighbours) = (cx.now.0 as u32, Vec::from_iter(cx.neighbours.iter().map(|(boat, _)| boat)));
+        let (sent, neighbours) =
+            (cx.now.0 as u32, Vec::from_iter(cx.neighbours.iter().map(|(boat, _)| boat)));
         let next_check = cx.now + cx.radio.stretched(timers::LATENCY_CHECK_RETRY);
         *self = Self { sent: Some(sent), round_trip: 0, next_check };
         for _ in 0..PINGS {

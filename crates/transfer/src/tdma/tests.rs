@@ -326,6 +326,64 @@ fn a_probe_takes_an_earlier_schedules_latency_only_if_symbols_may_have_held_up_i
     assert_eq!([latency(true), latency(false)], [5000, 21_000]);
 }
 
+/// The latency that a probe finds, if frames take `one_way` once they are on the air. Other talk is queued ahead of the first
+/// ping, and pings and answers share the air. The neighbour that asked holds its own answers back for `held`.
+fn latency_found(bits_per_second: u64, one_way: Duration, held: Duration) -> Option<Duration> {
+    let mut world = World::new(1);
+    world.radio.bits_per_second = bits_per_second;
+    world.hold_a_delta();
+    (2..6).for_each(|boat| world.neighbours.greeted(world.now, BoatId(boat), 0));
+    let (mut prober, asker, airtime) = (Prober::new(Config::default()), BoatId(2), world.radio.airtime(40));
+    let frame_time = world.radio.airtime(MAX_DATAGRAM).as_micros() as u32;
+    prober.cached.note(world.now, Schedule { params: Params { frame_time, ..SCHEDULE.params }, ..SCHEDULE });
+    prober.start(&world.cx(), asker, SCHEDULE.stream.chunk(0));
+    let (mut air_is_free, mut answers) = (world.now + millis(300), Vec::new());
+    while prober.needs_quiet(world.now) {
+        if let Some(timing) = prober.poll(&mut world.cx(), None, false) {
+            return Some(Duration::from_micros(timing.schedule.latency.into()));
+        }
+        for payload in std::mem::take(&mut world.air.0) {
+            let Some(&Message::Ping { to, sent }) = payload.decode() else { continue };
+            air_is_free = air_is_free.max(world.now) + 2 * airtime;
+            let heard = air_is_free + one_way + if to == asker { held } else { Duration::ZERO };
+            answers.push((heard + one_way, to, Message::Pong { to: world.id, sent, heard: heard.0 as u32 }));
+        }
+        world.now += Duration::from_micros(100);
+        for (_, from, pong) in Vec::from_iter(answers.extract_if(.., |it| it.0 <= world.now)) {
+            prober.hear(&mut world.cx(), &Topology::default(), &Arrivals::default(), from, &pong);
+        }
+    }
+    None
+}
+
+#[test]
+fn on_a_slow_radio_a_queue_does_not_pass_for_latency() {
+    let found = latency_found(200_000, millis(20), Duration::ZERO).unwrap();
+    assert!(found < millis(26), "{found:?}");
+}
+
+#[test]
+fn a_probe_finds_a_long_latency_but_takes_no_one_neighbours_word_for_it() {
+    let found =
+        |one_way, held| latency_found(2_000_000, millis(one_way), millis(held)).map(|it| it.as_millis());
+    assert_eq!([found(900, 0), found(2000, 0), found(20, 1700)], [Some(900), Some(2000), Some(20)]);
+}
+
+#[test]
+fn a_boat_that_has_just_started_listens_for_a_schedule_before_it_probes() {
+    let probes_after = |up| {
+        let mut boat = Boat::new();
+        boat.world.hold_a_delta();
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.now += up;
+        boat.hear_ask(SCHEDULE.stream);
+        boat.world.now += seconds(3);
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.air.1.sent > 0
+    };
+    assert!(!probes_after(seconds(3)) && probes_after(seconds(10)));
+}
+
 #[test]
 fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
     let probes_needed = |share, frame_time| {
