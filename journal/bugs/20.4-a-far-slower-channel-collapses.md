@@ -8,6 +8,8 @@
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Seconds for 5 MB | 99 | 167 | 395 | 420 | 542 | 721 | 1,638 |
 
+Since [entry 721](../721-frames-that-take-seconds.md), a schedule starts at up to 3 s, and these boats take about 155 s at 0.9 s and 205 s at 2 s.
+
 What stalls is a radio that carries far less than the stations are told.
 
 | True rate, where the config says 4 Mbps | Delta | Result |

@@ -23,4 +23,5 @@ The floor had a rule for this, and pull lacked it.
 **Still open.** A round takes eleven minutes there, and each hop takes at least one. The seed that did not settle was still waiting after five hours, for another reason. Its holder had a plan in seven rounds, and claimed only one, with no rival in sight.
 By reading, a holder that is no delegate volunteers for two rounds, and its listener names the model only when its own lot falls, so the two seldom coincide. But [more volunteers did not help](../562-the-caps-slow-cases.md).
 Sending pull's adverts in the rests was tried: the mean of six seeds fell by a tenth, which is within chance, so it was dropped.
+[Entry 720](../720-a-queue-that-passed-for-latency.md) mends another cause on a slow radio with no cap, and measures what shorter rounds would gain here.
 `and_a_small_model_soon_crosses_such_a_fleet` is expected to fail, and `but_it_seldom_takes_three_hours` is its ceiling.

@@ -521,7 +521,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 20. Stalls and the cap | Some random fleets settle late | open | [20.1](20.1-late-fleets-traced.md) |
 | 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | partly fixed | [20.50](20.50-a-pull-waits-for-ever-beside-a-slow-schedule.md) |
 | 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | partly fixed | [20.51](20.51-a-crowd-delays-a-rollback-on-the-slowest-radio.md) |
-| 20. Stalls and the cap | Long delays of frames stall a channel | open | [20.4](20.4-a-far-slower-channel-collapses.md) |
+| 20. Stalls and the cap | Long delays of frames stall a channel. Left: delays of over 3 s, and a radio that is far slower than its `rate` | partly fixed | [20.4](20.4-a-far-slower-channel-collapses.md) |
 | 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | partly fixed | [20.52](20.52-two-parts-of-a-fleet-break-the-cap.md) |
 | 20. Stalls and the cap | Many canaries' reports break the cap | fixed | [20.33](20.33-pulls-and-reports-add-up-past-the-cap.md) |
 | 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | limit | [20.53](20.53-rollbacks-in-a-crowd-break-the-cap.md) |
@@ -693,5 +693,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A shore that is cut off, and hears from the boats of a revocation that it lacks, refuses every token and says that it has only just started. Left: a rollback by token is refused there too | partly fixed |  |
 | 26. Found since 0.3.0 | A boat that rebuilds its factory version from the air can log a disk error on a sound disk (outside check, `starts` seed 10012; not traced) | open |  |
 | 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
+| 26. Found since 0.3.0 | On a slow radio a probe took a queue for latency, and a backlog then took up to six times as long | fixed | [720](../720-a-queue-that-passed-for-latency.md) |
+| 26. Found since 0.3.0 | Boats that restarted together probed the radio in the midst of a schedule | fixed | [722](../722-restarts-looked-like-a-recall.md) |
+| 26. Found since 0.3.0 | Restarts of staged boats looked like a recall, and kept pausing a delivery. Left: the pauses while a verdict awaits such a boat | partly fixed | [722](../722-restarts-looked-like-a-recall.md) |
 | 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | open | [672](../672-the-main-job-with-the-timetable.md#beside-other-traffic) |
 | 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine; on an idle one, six boats tried it in that time) | open |  |
