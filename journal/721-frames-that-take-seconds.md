@@ -7,7 +7,7 @@
 |---|--:|--:|--:|--:|--:|
 | 5 MB to five boats, seeds 7211 to 7213 | 99; 100; 95 | 419; 471; 420 | 160; 151; 154 | 420; 410; 403 | 205; 217; 192 |
 | 9 MB to `bay.csv`, seeds 7211 and 7212; "before" is seed 1 | 184; 189 | 1,500 | 414; 437 | 1,411 | 525; 520 |
-| 45 MB to `bay.csv`, seed 1, on a trial build | 837 | Not played | 1,032 | Not played | 1,604 |
+| 45 MB to `bay.csv`, seed 7211; at 2 s, seed 1 on a trial build | 841 | Not played | 994 | Not played | 1,604 |
 
 The busiest link now carries 1.6 to 1.9 copies at 0.9 s, and 1.8 to 2.4 at 2 s.
 

@@ -11,7 +11,7 @@ We worked on 130 of that scenario's 300 boats, which take 654 s when calm. A run
 | A boat that has just started listens before it probes | 992; 823; 937 | 917 | 1.40 |
 | That, and a download pauses only for a verdict's polls | 800; 796; 771 | 789 | 1.21 |
 
-On fresh seeds 7211 and 7212 it takes 810 and 814 s, for 939 and 946.
+On fresh seeds 7211 and 7212 it takes 810 and 814 s, for 939 and 946, which is 1.22 times a calm 667 s, for 1.41. The whole scenario gains less: seed 76001 takes 877 s for 998, which is **1.35 times** its calm 648 s. That one run was not traced.
 
 ## How it was found
 
