@@ -1001,6 +1001,7 @@ The older kinds were then played on the same program and cores, with one more of
 | 10014 | `keys` | 101 of 366 s, 6 s | **Broken:** five needless stops after kills and old disks. Four were of a detector that was already off, as in entry 247. |
 | 10015 | `weather` | 658 of 1,019 s, 206 s | **Broken:** two boats reverted 33 and 34 s after contact, and a good rollout did not end under faults. In the calm another did not end in 240 s (AN). |
 | 10016 | `upgrades` | 344 of 974 s, 14 s | **Failed** by the false alarm of runs 9509 and 9803, about a launcher's exit. The check now allows for the second between its looks, and the record is then kept. |
+| 10017 | `captured-rollouts` | 166 of 839 s, 43 s | All kept |
 | 10018 | `moments` | 386 of 525 s, 13 s | All kept |
 
 - **AM. A shore that is cut off refuses every token once it hears of a revocation that it lacks.** It had been ready, and answered 503 from 11 s after the cut until the cut ended, saying that it was still starting.

@@ -12,7 +12,7 @@ from time import time as now
 
 # Seeds alternate between the two kinds of radio, so kinds that are alike stand next to each other.
 KINDS = (
-    *("starts", "keys", "weather", "captured-rollouts", "api", "upgrades"),
+    *("starts", "keys", "weather", "captured", "api", "upgrades"),
     *("moments", "sharing", "images", "clocks"),
 )
 # With its usual five minutes of faults, this kind would take half as long again as any other.
