@@ -295,7 +295,7 @@ fn media(radios: &mut BTreeMap<RadioNumber, Radio<Arc<Packet>>>) -> Media<'_> {
 }
 
 impl SimFleet {
-    /// The order, as a second person gives it if the scenario needs one.
+    /// The order, as a second person gives it once the scenario has required one.
     fn approved(&self, version: u32, order: Order) -> Errand {
         let order = if self.world.has_two_people {
             Order::Approve(self.digest(version), order.into())
@@ -428,6 +428,7 @@ impl Fleet for SimFleet {
     }
 
     fn instruct(&mut self, given: Given, order: Order) -> Result<()> {
+        self.world.has_two_people |= matches!(order, Order::RequireTwoPeople(true));
         let track = order.version().map(|version| self.world.track_of(version.0)).unwrap_or_default();
         self.disturb(given.via).0.errands.add(Errand::Order(track, order), Some(given));
         Ok(())

@@ -84,7 +84,7 @@ impl World {
             kept_deltas: scenario.fleet.keep.deltas(),
             shore_keeps_time: scenario.fleet.shore_keeps_time,
             has_may_switch: scenario.events.iter().any(|it| matches!(it.action, Action::MaySwitch { .. })),
-            has_two_people: scenario.events.iter().any(|it| matches!(it.action, Action::TwoPeople {})),
+            has_two_people: false,
             corrupts: scenario.all_radios().any(|it| it.corrupt.0 > 0.0),
             math: Arc::default(),
             load_times: scenario
