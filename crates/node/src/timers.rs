@@ -79,3 +79,5 @@ pub(crate) const ORDER_AWAITS_AN_ECHO: Duration = seconds(20);
 pub(crate) const ORDER_IS_NEWS: Duration = seconds(60);
 /// While an order binds a station, it tells that at least this often, however many of its neighbours do.
 pub(crate) const LONGEST_ORDER_SILENCE: Duration = seconds(300);
+/// The first such silence after a new order. A boat that misses a pause suspects a liar after about a minute.
+pub(crate) const FIRST_ORDER_SILENCE: Duration = seconds(10);
