@@ -104,6 +104,13 @@ pub enum Input<'a> {
     Changed,
 }
 
+/// How an operator's order holds deliveries back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restraint {
+    Cap,
+    Pause,
+}
+
 /// The world as a strategy sees it.
 pub struct Context<'a> {
     pub now: Time,
@@ -112,6 +119,8 @@ pub struct Context<'a> {
     pub radio: Radio,
     /// The spells that a schedule's sender must keep to, while there is other traffic.
     pub spells: Option<Spells>,
+    /// The operator's order, if one holds deliveries back. The spells allow for it.
+    pub restraint: Option<Restraint>,
     /// Where this boat is, if it has had a fix in the last ten seconds.
     pub position: Option<Position>,
     /// Whether the node is signing the strategy's messages, and passing on only those that their sender has signed.

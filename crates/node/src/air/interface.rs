@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Spells, Time, crowd};
+use driftnet_transfer::Restraint;
 
 use super::{Class, Egress, InterfaceCounters, timers, yielding::Yielding};
 use crate::{
@@ -73,6 +74,10 @@ impl Interface {
     /// The spells that a schedule's sender keeps to, for other traffic or by an operator's order.
     pub fn spells(&self) -> Option<Spells> {
         self.egress.terms().spells(self.yielding.spells)
+    }
+
+    pub fn restraint(&self) -> Option<Restraint> {
+        self.egress.terms().restraint()
     }
 
     pub fn as_forecast(&self) -> Radio {

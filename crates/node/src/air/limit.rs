@@ -2,6 +2,7 @@
 
 use driftnet_base::{LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind, Spells};
 use driftnet_release::Allowance;
+use driftnet_transfer::Restraint;
 
 use super::timers;
 
@@ -60,6 +61,13 @@ impl Limit {
         };
         let share = left.max(LEAST_SHARE);
         Radio { share, bits_per_second: (radio.bits_per_second as f64 * (left / share)) as u64, ..radio }
+    }
+
+    pub fn restraint(&self) -> Option<Restraint> {
+        match self.order {
+            Allowance::Paused => Some(Restraint::Pause),
+            _ => (self.ordered() < self.radio.share).then_some(Restraint::Cap),
+        }
     }
 
     /// In a pause hardly any boat asks for anything, and those that may get the floor.

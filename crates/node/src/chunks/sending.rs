@@ -69,7 +69,7 @@ impl Transfer {
         let position = cx.position();
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
         let (now, id, wall_clock_lead) = (cx.now, cx.id, cx.wall_clock_lead);
-        let spells = interface.spells();
+        let (spells, restraint) = (interface.spells(), interface.restraint());
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, stripes, radio: interface.number, now };
@@ -80,6 +80,7 @@ impl Transfer {
                 id,
                 radio,
                 spells,
+                restraint,
                 position,
                 is_wary,
                 wall_clock_lead,

@@ -37,6 +37,8 @@ pub(super) struct Pleading {
     provider: Option<(BoatId, Time)>,
     /// The holders that have offered, and how often each has been named in vain.
     offers: Recent<KnownOffer, OFFERS_KEPT>,
+    /// The share of the air at the last review, unless an order was holding deliveries back.
+    free_share: Option<f64>,
 }
 
 struct Hunger {
@@ -94,6 +96,7 @@ impl Pleading {
         let (now, radio) = (cx.now, cx.limited());
         let hops = Some(cx.neighbours.hops()).filter(|&hops| hops < UNREACHABLE).unwrap_or(0);
         self.hungers.retain(|stream, _| cx.chunks.wanted().contains(stream));
+        self.allow_for_a_new_order(cx);
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
@@ -127,6 +130,17 @@ impl Pleading {
             self.next = None;
         } else if self.next.is_none() {
             self.next = Some(NextPlea::new(cx));
+        }
+    }
+
+    /// A wait that was earned before an operator's cap grows as much as the cap slows the chunks.
+    fn allow_for_a_new_order(&mut self, cx: &Context) {
+        let radio = cx.limited();
+        let before = std::mem::replace(&mut self.free_share, cx.restraint.is_none().then_some(radio.share));
+        let Some(before) = before.filter(|_| cx.restraint.is_some()) else { return };
+        for hunger in self.hungers.values_mut().filter(|hunger| cx.now < hunger.starves_at) {
+            let wait = (hunger.starves_at - cx.now).mul_f64(before / radio.share);
+            hunger.starves_at = hunger.starves_at.max(cx.now + wait.min(radio.stretched(timers::MAX_FED)));
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use driftnet_base::{StreamId, Time};
 
-use crate::Context;
+use crate::{Context, Restraint};
 
 // All waits here are in units of one chunk's airtime.
 
@@ -39,6 +39,9 @@ impl PaceCheck {
     /// schedule does not count, so a boat that was only cut off suspects nothing. Returns whether the pace is too slow.
     pub fn review(&mut self, cx: &Context, host: Option<(StreamId, Duration)>) -> bool {
         let elapsed = cx.now - std::mem::replace(&mut self.reviewed_at, cx.now);
+        // After a pause the first chunks are as slow to come as at the start.
+        self.account
+            .take_if(|it| cx.restraint == Some(Restraint::Pause) && cx.chunks.asked_for(it.stream).is_none());
         let Some((stream, airtime)) = host else { return false };
         let Some(lacking) = cx.chunks.asked_for(stream).map(|chunks| chunks.len()) else { return false };
         let airtime = airtime.mul_f64(cx.patience());

@@ -85,6 +85,7 @@ pub(crate) struct World {
     pub id: BoatId,
     pub radio: Radio,
     pub spells: Option<Spells>,
+    pub restraint: Option<crate::Restraint>,
     pub is_wary: bool,
     pub neighbours: Neighbours,
     pub air: Sent,
@@ -110,6 +111,7 @@ impl World {
             id,
             radio,
             spells: None,
+            restraint: None,
             is_wary: false,
             neighbours,
             air,
@@ -126,12 +128,13 @@ impl World {
     }
 
     pub fn cx(&mut self) -> Context<'_> {
-        let Self { now, id, radio, spells, is_wary, neighbours, air, counters, rng, delta } = self;
+        let Self { now, id, radio, spells, restraint, is_wary, neighbours, air, counters, rng, delta } = self;
         Context {
             now: *now,
             id: *id,
             radio: *radio,
             spells: *spells,
+            restraint: *restraint,
             position: None,
             is_wary: *is_wary,
             wall_clock_lead: None,

@@ -12,7 +12,7 @@ use super::{
     Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
     limits::Limits, round::Round, timers,
 };
-use crate::ControlSlots;
+use crate::{ControlSlots, Restraint};
 
 /// For this many steps of the election, a renewal or a newcomer makes the schedule worth describing.
 const NEWS_STEPS: u8 = 4;
@@ -61,6 +61,9 @@ pub(super) struct Timing {
     new_for: u8,
     /// This round's small leaps so far, in microseconds. They count as one.
     leapt: u64,
+    /// Whether any round has begun outside a pause of deliveries, and whether this one began in a pause.
+    has_run_unpaused: bool,
+    is_paused: bool,
 }
 
 /// What a beacon turned out to be.
@@ -139,6 +142,8 @@ impl Timing {
             out_of_step: 0,
             new_for: NEWCOMER_ROUNDS,
             leapt: 0,
+            has_run_unpaused: false,
+            is_paused: false,
         })
     }
 
@@ -257,6 +262,8 @@ impl Timing {
         let longest = LONGEST_NOTICE.min((self.limits.kept_for() / LEASE_PARTS).div_ceil(length));
         let notice = (SHORTEST_NOTICE + age / ROUNDS_FOR_MORE_NOTICE).min(longest);
         let air = |params: &Params| f64::from(params.frames) * f64::from(params.frame_time);
+        // Rounds that fitted a pause's spells would carry next to nothing, and would take minutes to shorten again.
+        let awaits_the_end_of_a_pause = self.is_paused && self.has_run_unpaused;
         let may_change = |new: &Params| {
             let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
             let is_due = age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE };
@@ -264,6 +271,7 @@ impl Timing {
         };
         let change =
             coordinator.revise(&self.schedule.params, self.round.end_after(notice)).filter(may_change);
+        let change = change.filter(|_| !awaits_the_end_of_a_pause);
         let phase = self.round.phase_after(notice + 1).unwrap_or(0);
         let change = change.map(|new| Params { phase: new.phase.and(Some(phase)), ..new });
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
@@ -282,6 +290,12 @@ impl Timing {
     pub fn set_spells(&mut self, spells: Option<Spells>) {
         self.limits.spells = spells;
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.limits.spells = spells);
+    }
+
+    /// Call before each round.
+    pub fn set_restraint(&mut self, restraint: Option<Restraint>) {
+        self.is_paused = restraint == Some(Restraint::Pause);
+        self.has_run_unpaused |= !self.is_paused;
     }
 
     pub fn next_round(&self) -> Option<Round> {
