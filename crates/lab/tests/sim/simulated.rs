@@ -4,7 +4,7 @@ use driftnet_lab::{
     director::Outcome,
     history::{Happening, Line},
     report::Report,
-    scenario::Scenario,
+    scenario::{Point, Scenario},
     sim,
 };
 
@@ -20,9 +20,12 @@ pub fn release(trigger: &str, version: u32, keys: &str) -> String {
         + &event("after = '0s'", "stage", &format!("version = {version}\npercent = 100"))
 }
 
+pub fn boats() -> Vec<Point> {
+    [0.7, 1.4, 2.1, 2.8].iter().flat_map(|&x| [[x, -0.3], [x, 0.0], [x, 0.3]]).collect()
+}
+
 pub fn scenario(radio: &str, events: &[String], expect: &str) -> Scenario {
-    let boats: Vec<_> = [0.7, 1.4, 2.1, 2.8].iter().flat_map(|&x| [[x, -0.3], [x, 0.0], [x, 0.3]]).collect();
-    crate::common::scenario(&boats, &format!("[radio]\n{radio}\n{}[expect]\n{expect}", events.concat()))
+    crate::common::scenario(&boats(), &format!("[radio]\n{radio}\n{}[expect]\n{expect}", events.concat()))
 }
 
 pub struct Run {

@@ -1,7 +1,7 @@
 //! A dozen boats, four hops deep, under orders that pause deliveries, cap them or give them all the air. Every run also
 //! passes the checker's rules for such orders.
 
-use driftnet_lab::{history::Happening, scenario::Scenario};
+use driftnet_lab::{history::Happening, scenario::Scenario, sim::Note};
 use driftnet_release::Allowance;
 use driftnet_shore::AuditAction;
 
@@ -138,6 +138,32 @@ fn a_delivery_regains_its_pace_after_a_cap() {
         driftnet_lab::sim::run(&scenario, Default::default()).unwrap().report.releases[0].last_s.unwrap()
     });
     assert!(capped < usual + 120.0, "{capped} for {usual}");
+}
+
+/// The seconds that 12 MB take on a channel, and whether any station turned wary.
+fn long_delivery(order: &str) -> (f64, bool) {
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '12MB'");
+    let fleet = "[fleet]\npositions = ''\nmodel = '13MB'";
+    let text =
+        format!("warm_up = '20s'\nlimit = '20m'\n{fleet}\n[radio]\nkind = 'channel'\n{publish}{order}");
+    let scenario = Scenario::parse(&text, crate::common::chart(&crate::simulated::boats())).unwrap();
+    let mut is_wary = false;
+    let watch = |note: &Note| is_wary |= note.event == "wary";
+    let report = driftnet_lab::sim::run_watched(&scenario, Default::default(), watch).unwrap().report;
+    assert!(report.passed(), "{report:#?}");
+    (report.releases[0].last_s.unwrap(), is_wary)
+}
+
+#[test]
+fn a_short_pause_costs_little_more_than_its_length() {
+    let (usual, _) = long_delivery("");
+    let (paused, is_wary) = long_delivery(&order("at = '70s'", "'paused'", "60s"));
+    assert!(paused < usual + 100.0 && !is_wary, "{paused} for {usual}; wary: {is_wary}");
+}
+
+#[test]
+fn the_long_rounds_that_follow_a_cap_turn_no_boat_wary() {
+    assert!(!long_delivery(&order("at = '70s'", "{ capped = 20 }", "60s")).1);
 }
 
 #[test]
