@@ -113,7 +113,11 @@ pub fn known_ending(
 }
 
 pub fn standing(fleet: &FleetView, version: Version) -> String {
-    let paused = if fleet.rollout.as_ref().is_some_and(|rollout| rollout.paused) { " (paused)" } else { "" };
+    let paused = match &fleet.rollout {
+        Some(rollout) if rollout.paused => " (paused)",
+        Some(rollout) if fleet.awaits_approval(rollout.version) => " (waiting for approval)",
+        _ => "",
+    };
     let trial = fleet.trial_of(version);
     let stage = trial.map_or("No stage is signed yet".into(), |trial| {
         let verdict = trial.finding.as_ref().map_or("just signed".into(), words::verdict);

@@ -80,7 +80,7 @@ fn logged_progress(facts: &Facts) -> Option<String> {
     };
     let mode = match (paused, plan.gate) {
         (true, _) => "is paused",
-        _ if fleet.unapproved.iter().any(|it| it.version == *version) => "waits for approval",
+        _ if fleet.awaits_approval(*version) => "waits for approval",
         (false, true) => "waits for `promote` after each stage",
         (false, false) => "runs by itself",
     };
@@ -138,6 +138,7 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
     let first = format!("To release a newer one: driftnet publish{}", fleet.track.flag());
     let no_model = "This track has no factory model, so a boat that has no other version stops its detector.";
     let waits = release.staged_percent < 100.0 && rollout.is_none_or(|rollout| rollout.plan.gate);
+    let is_blocked = rollout.is_some() && fleet.awaits_approval(version);
     let (tone, word, detail) = match judgement.map(|it| it.state) {
         _ if facts.is_no_model(Some(version)) => (Tone::Warning, "Detectors stopped", no_model),
         _ if version == Version::FACTORY => (Tone::Newest, "Factory model", &*first),
@@ -149,8 +150,10 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
         Some(State::InDoubt) => (Tone::Warning, "In doubt", &*verdict),
         _ if is_complete(fleet, version) => (Tone::Newest, "Complete", "Shore keeps watching it."),
         Some(State::Soaking) => soaking(fleet, version),
+        Some(State::Healthy) if is_blocked => (Tone::Newest, "Healthy", "The next stage waits for approval."),
         Some(State::Healthy) if waits => (Tone::Newest, "Healthy", "The next stage waits for you."),
         Some(State::Healthy) => (Tone::Newest, "Healthy", "Shore keeps watching it."),
+        None if is_blocked => (Tone::Warning, "Not approved", "No stage is signed until it is approved."),
         None if rollout.is_some() => {
             (Tone::Holding, "Starting", "Shore is about to weigh the first reports.")
         }

@@ -37,8 +37,12 @@ pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
     if let Some(rollout) = facts.rollout().filter(|_| !is_cut_off) {
         let staged = facts.live_release(rollout.version).map_or(0.0, |release| release.staged_percent);
         let next = rollout.plan.stages.iter().copied().find(|&percent| percent > staged);
-        offers.push(if rollout.paused { resume(rollout, staged, next) } else { pause(rollout.version) });
-        let is_approved = facts.fleet.unapproved.iter().all(|it| it.version != rollout.version);
+        let is_approved = !facts.fleet.awaits_approval(rollout.version);
+        offers.push(if rollout.paused {
+            resume(rollout, staged, next, is_approved)
+        } else {
+            pause(rollout.version)
+        });
         let next = next.filter(|_| is_current && facts.fleet.recovered && is_approved);
         offers.extend(next.map(|next| promote(facts, rollout.version, next)));
     }
@@ -60,9 +64,10 @@ fn pause(version: Version) -> Offer {
     }
 }
 
-fn resume(rollout: &Rollout, staged: f64, next: Option<f64>) -> Offer {
+fn resume(rollout: &Rollout, staged: f64, next: Option<f64>, is_approved: bool) -> Offer {
     let consequence = match next {
         None => "Every stage is signed. The rollout ends once this one is healthy.".into(),
+        Some(next) if !is_approved => format!("The stage of {next}% still waits for approval."),
         Some(next) if staged == 0.0 => format!("Shore signs the first stage, of {next}%."),
         Some(next) if rollout.plan.gate => {
             format!("This rollout is gated, so the stage of {next}% still waits for you to promote it.")

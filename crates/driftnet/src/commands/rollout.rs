@@ -102,6 +102,9 @@ impl Rollout {
         let is_accepted = matches!(self.action, Some(Action::Promote)) && fleet.rollout.is_none();
         let (outcome, held) = match is_accepted {
             true => ("is complete", held_back::now(&fleet, version)),
+            false if matches!(self.action, Some(Action::Resume)) && fleet.awaits_approval(version) => {
+                ("is resumed, but still waits for approval", String::new())
+            }
             false => (outcome, String::new()),
         };
         let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));

@@ -114,6 +114,8 @@ fn a_rollout_from_before_the_rule_waits_for_approval() {
     harbour.wait_staged(2, 50.0);
     assert!(harbour.warnings("two-people on --config shore/driftnet.toml").contains("goes no further"));
     ana.refused("rollout 2 promote", "needs a second person's approval");
+    harbour.at_shore("rollout 2 pause");
+    assert!(harbour.at_shore("rollout 2 resume").contains("still waits for approval"));
     let digest = harbour.status("shore")["fleet"]["unapproved"][0]["digest"].clone();
     assert!(
         ana.ok(&format!("approve 2 --digest {}", digest.as_str().unwrap())).contains("a gate after each")

@@ -38,6 +38,16 @@ fn a_release_that_is_sick_or_does_not_load_stops_at_the_canaries() {
 }
 
 #[test]
+fn a_rollout_from_before_the_rule_of_two_people_goes_no_further_but_is_recalled() {
+    let events = [
+        event("at = '1m'", "publish", "version = 2\ndelta = '200kB'\nhealth = 0.3"),
+        event("after = '0s'", "rollout", "version = 2\nstages = [3, 50, 100]\nsoak = '1m'"),
+        event("after = '10s'", "two-people", ""),
+    ];
+    Run::passing(RADIOS[1], &events, &RECALLED.replace("boats = 3", "boats = 1"));
+}
+
+#[test]
 fn shore_watches_manual_stages() {
     for percent in [25, 100] {
         let publish =

@@ -123,6 +123,11 @@ impl FleetView {
         self.rollout.as_ref().filter(|rollout| rollout.version == version)
     }
 
+    /// Whether the version goes no further until a second person approves it.
+    pub fn awaits_approval(&self, version: Version) -> bool {
+        self.unapproved.iter().any(|it| it.version == version)
+    }
+
     /// The labels that a version is limited to, if it is, and is on trial or rolling out.
     pub fn labels_of(&self, version: Version) -> Option<&Selection> {
         let staged = self.trial_of(version).map(|it| &it.labels);
