@@ -14,7 +14,7 @@ Start here. Each of these entries explains a part of today's design, although la
 | **A boat's safety** | [the store](04-the-store.md) · [two places](90-one-type-for-both-places.md) · [corruption](22-rot.md) · [what the detector has loaded](260-the-record-of-the-detectors.md) · [a deputy keeps the deadline](261-a-deputy-keeps-the-deadline.md) · [the launcher](213-the-launcher.md) · [a safe moment](690-a-safe-moment.md) |
 | **Deltas** | [deltas](06-deltas.md) · [tensors](28-tensors.md) · [fitted weights](146-fitted-recipes.md) |
 | **Deliveries** | [a schedule on a channel](12-the-beat.md) · [delegates in a crowd](58-delegates.md) · [a timetable from shore](670-a-timetable-from-shore.md) · [standing feeds on links](132-standing-feeds.md) · [wrong symbols](26-wrong-symbols.md) · [stripes on several radios](601-stripes.md) |
-| **Sharing the air** | [one account for each radio](560-one-account-with-a-limit-that-varies.md) · [room for other traffic](570-room-for-other-traffic.md) · [the kernel keeps the gate's deadline](591-the-kernel-keeps-the-deadline.md) · [an order about the air](650-an-order-about-the-air.md) |
+| **Sharing the air** | [one account for each radio](560-one-account-with-a-limit-that-varies.md) · [room for other traffic](570-room-for-other-traffic.md) · [the kernel keeps the gate's deadline](591-the-kernel-keeps-the-deadline.md) · [an order about the air](650-an-order-about-the-air.md) · [what an order leaves behind](770-what-an-order-leaves-behind.md) |
 | **The verdict** | [the reports' way to shore](17-the-way-home.md) · [canaries drawn by lot](72-the-verdict-by-lots.md) · [the plain rule for small fleets](74-the-plain-rule.md) · [healthy must be shown](270-healthy-is-shown.md) · [each version's own evidence](312-a-boat-remembers-each-version.md) · [stepping back](77-stepping-back.md) |
 | **Shore** | [state from an ordered log](85-state-from-an-ordered-log.md) · [a shared log in etcd](163-the-shared-log.md) · [one proof of being current](302-one-gate-for-being-current.md) · [the fleet is shore's witness](400-the-fleet-is-shores-witness.md) · [what exit code 0 means](322-exit-0-means-both-places.md) · [a hold is a length of time](410-a-hold-is-a-length-of-time.md) · [two people](691-two-people.md) · [the history](680-the-history.md) |
 | **The code and its formats** | [four layers](540-four-layers-for-the-program.md) · [one server for socket and API](218-two-ways-into-one-server.md) · [old data always opens](89-old-data-always-opens.md) |
@@ -42,7 +42,7 @@ The sections below list every entry by the time at which it was written, includi
 | **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) · [are those changed tests as strict?](364-are-the-third-changed-tests-as-strict.md) · [the cost on real daemons](390-what-the-fixes-cost-on-real-daemons.md) · [tests that assumed an order](391-tests-that-assumed-an-order.md) · [are the last changed tests as strict?](392-are-the-last-changed-tests-as-strict.md) · [what all the fixes cost](393-what-all-the-fixes-cost.md) · [the tests that changed after 0.3.0](510-are-the-changed-tests-as-strict.md) · [a steady CI, and the tests that it changed](551-a-steady-ci.md) · [the outside check learns daily work](750-the-outside-check-learns-daily-work.md) · [every feature together](740-every-feature-together.md) |
 | **The cap, and links** | [one account, with a limit that varies](560-one-account-with-a-limit-that-varies.md) · [a short queue on links](561-a-short-queue-on-links.md) · [the cap's slow cases](562-the-caps-slow-cases.md) |
 | **The lab's air** | [degrees, and boats out of reach](500-degrees-and-boats-out-of-reach.md) · [other traffic](501-other-traffic-in-the-lab.md) · [against ns-3](502-other-traffic-against-ns-3.md) · [room for other traffic](570-room-for-other-traffic.md) · [what yielding got wrong](630-what-yielding-got-wrong.md) · [rounds for the worst link](631-rounds-for-the-worst-link.md) |
-| **Orders and the cap** | [an order about the air](650-an-order-about-the-air.md) · [many probes, and a slow visit](651-many-probes-and-a-slow-visit.md) |
+| **Orders and the cap** | [an order about the air](650-an-order-about-the-air.md) · [what an order leaves behind](770-what-an-order-leaves-behind.md) · [many probes, and a slow visit](651-many-probes-and-a-slow-visit.md) |
 
 ## Release 0.2.0
 

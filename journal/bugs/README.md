@@ -672,7 +672,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | When a false schedule lapses, a boat with few chunks may start one just before shore does. Its boats then keep to it for 20 idle rounds, since it is older, and shore's neighbours are too busy receiving to hear of it | fixed |  |
 | 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
-| 26. Found since 0.3.0 | On a channel, a delivery stays slow for minutes after an ordered cap has ended. Left: two of the cap's long rounds, about a minute at 2 Mbps | partly fixed | [650](../650-an-order-about-the-air.md#three-late-mends) |
+| 26. Found since 0.3.0 | On a channel, a delivery stays slow for minutes after an ordered cap has ended. Left: up to eight of the cap's long rounds, so a cap of 20% for a minute costs three at 2 Mbps | partly fixed | [650](../650-an-order-about-the-air.md#three-late-mends), [770](../770-what-an-order-leaves-behind.md) |
+| 26. Found since 0.3.0 | On a channel, a pause of a minute in mid-delivery costs over three, and it or a short cap turns the fleet wary with no liar | fixed | [770](../770-what-an-order-leaves-behind.md) |
+| 26. Found since 0.3.0 | Boats behind a lone relay miss an order about the air for minutes if one frame is lost | fixed | [770](../770-what-an-order-leaves-behind.md) |
+| 26. Found since 0.3.0 | The dashboard, `rollout resume` and `--wait` say that a rollout from before `two-people on` will go on, and the simulator could not play one | fixed | `a_rollout_from_before_the_rule_waits_for_approval` |
 | 26. Found since 0.3.0 | With a cap of 0.2, the forecast is the same with and without other traffic, which makes the delivery nearly three times as long | fixed | [650](../650-an-order-about-the-air.md#the-forecast) |
 | 26. Found since 0.3.0 | `status` names a silent neighbour as the witness of a load over 0.2 that the station's own config states | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | The gate lets the later fragments of an IPv4 datagram go in a spell | fixed | [641](../641-a-lease-that-ends-when-the-lanes-are-empty.md#fragments) |

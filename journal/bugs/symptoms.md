@@ -226,7 +226,7 @@ everything since the last backup that no boat has heard. Back up after each rele
 - If the last stage is signed while `may_switch` says no, its turns pass meanwhile, and the boats then switch together. Only
   the holdback is left to compare them with.
 - A rotation ends an order about deliveries for the seconds until shore has signed it again.
-- On a channel, a delivery can stay slow for a minute after an ordered cap has ended, and for longer on a slower radio.
+- On a channel, a delivery can stay slow for two or three minutes after an ordered cap has ended, and for longer on a slower radio.
 - Bundles do not carry holds, orders about deliveries or logs. Any station that relays a log can read or drop it.
 
 ## Status and warnings
