@@ -43,3 +43,29 @@ every chunk, and it must also hear every chunk. That is four copies in one place
 
 Of 102 outposts (seeds 71001 to 71100, 78002 and 78003), eight have such a place, and 78002 is one. In 78003 it also takes three boats to reach all the relays, though some reach two.
 The longer search failed on just those nine, and on two more that we did not explain. So about one outposts fleet in twelve misses the promise by its shape alone, and only another relay or another radio can mend that.
+
+## What it gains
+
+These are 80 fresh maps each of outposts, convoys and patrols (seeds 72001 to 72080), with 200,000 tries. Two of the patrols are wide.
+
+| | Before | After |
+|---|--:|--:|
+| Solved, of 238 | 227 | 228 |
+| Tries: the median; nine in ten; the most | 8,300; 43,000; 172,000 | 3,600; 16,000; 46,000 |
+
+So the search is about three times as quick, but **only one more fleet in 240 gets a timetable.** The eight outposts that are left all need three senders in one place. Two patrols stay unsolved after two million tries, and we have no proof for them.
+
+| In `sim`, on the two fleets that showed the faults | Before | After | Times the yardstick |
+|---|--:|--:|--:|
+| patrols 79002, by the search alone | 933 | 876 | 1.01 |
+| harbours 79003, with the map believed | 945 | **901** | 1.09 |
+
+## What stands in the way
+
+| Miss | Its bound, and the measurement |
+|---|---|
+| Harbours 79003 still takes over 900 s | Its timetable allows about 840 s. But another boat outbid the first relay in the very first round, and shore then sent twice out of turn. For 400 s the hops beyond ran one round early, with other senders, and chunks that the relays had skipped were mended up to the last minute. [The first cycles were known to slip](670-a-timetable-from-shore.md#what-is-left). A firmer bias in those rounds is untried. |
+| Outposts with no cycle | 980 s, as above. Their 1,138 and 1,199 s are 1.09 and about 1.15 yardsticks. |
+| Wide fleets take over 1.15 yardsticks | Nothing new was tried. [In the model](670-a-timetable-from-shore.md#what-is-left), even exact bids from every boat gain only 7% on waterways. They would need a central plan with a longer cycle, in which chunks take different ways. |
+| Fleets under way, or with no positions | They still get no timetable. Nothing was tried. |
+| Two radios take 446 s, for a target of 415 s | [438 s at nine hops](710-where-the-simulated-time-goes.md), with chunks of this size. These two changes were not timed on two radios. |

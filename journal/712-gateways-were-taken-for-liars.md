@@ -37,3 +37,22 @@ Boats sent beside it, both turns fell short, and boats then learnt of interferer
 
 We first spared every boat that says it is one hop from shore, as gateways do. That failed the test of a signed liar beside shore. So a boat is spared only if it also does not hear shore, and only while the fleet is not wary.
 A gateway in shore's range is thus doubted as before. A liar can pose as a gateway. But it could already pass the check by sending one modest beacon first, and it still loses its say after two empty rounds.
+
+## What it gains
+
+Both changes, as they were kept. Seeds 1 and 2 were used to find them, and seeds 4 and 5 were not.
+
+| Fleet | Seed | Before | After |
+|---|--:|--:|--:|
+| 1 Gbps | 1 | 578 | 446 |
+| | 2 | 526 | 455 |
+| | 4 | Not played | 479 |
+| | 5 | 531 | 471 |
+| The same, with shore out of every boat's range | 4 | 557 | 514 |
+| | 5 | 529 | 519 |
+
+The wait alone gave 518 and 519 s on seeds 1 and 2. The other change was not timed without it. With 20 Mbps the fleet takes 451 s on seed 1, and 442 s on seed 2 with the wait, so a quick backhaul is now about as good as a slow one.
+
+**What is left.** It is not better, though its gateways have everything from the start. A boat can take one chunk a round, so 42 rounds or 266 s is a bound that no gateway lowers, and boats were receiving in under two rounds of three in the runs where we counted them.
+Where shore's radio reaches nobody, the gateways all end their wait together and still start four or five schedules, which costs about 40 s. A lone gateway there simply begins up to 20 s later.
+We did not play the archipelago, so the target of 1.1 times the study's model is not shown.

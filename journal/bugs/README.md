@@ -682,7 +682,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A sender whose kernel keeps dropping 1% of Driftnet's frames never sees its own host's heartbeat, and so makes no room for it | fixed | [642](../642-frames-and-bytes-together.md) |
 | 26. Found since 0.3.0 | ARP alone makes a station yield while it is sending symbols, and the fleet falls to 35% of the air | fixed | [642](../642-frames-and-bytes-together.md) |
 | 26. Found since 0.3.0 | Gateways on a quick backhaul start rival schedules, and their neighbours take them for liars and ignore their claims | fixed | [712](../712-gateways-were-taken-for-liars.md) |
-| 26. Found since 0.3.0 | Shore finds no timetable for some fleets that have one, or doubts a true map, and they take over 900 s | fixed | [711](../711-the-fleets-that-got-no-timetable.md) |
+| 26. Found since 0.3.0 | Shore finds no timetable for some fleets that have one, or doubts a true map, and they take over 900 s. Left: a timetable that slips in its first rounds still took 901 s | partly fixed | [711](../711-the-fleets-that-got-no-timetable.md) |
 | 26. Found since 0.3.0 | Beside even traffic with no gates, a narrow fleet turns wary, and a link can carry just over two copies | open | [670](../670-a-timetable-from-shore.md#in-the-simulator) |
 | 26. Found since 0.3.0 | When a fleet turns wary, a crowd can drown a lone relay's licence, and nobody serves the relay for over a minute | open | [663](../663-a-relays-licence-was-drowned.md) |
 | 26. Found since 0.3.0 | On a line, about one run in thirty keeps a small release behind a large one for over two minutes | open | [670](../670-a-timetable-from-shore.md#a-small-release-on-a-line) |
