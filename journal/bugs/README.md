@@ -668,7 +668,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Two radios on one interface take each other's frames for other traffic, and fall to a fifth of the air | fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | With an MTU under 1,500, the fragments of symbols pass for other traffic. Left: on a host that has real traffic too, fragments of lost symbols add to the load (from reading) | partly fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
 | 26. Found since 0.3.0 | Other traffic in frames of 1,400 bytes loses 12 to 14 points to a delivery, where frames of 200 lose 3 | fixed | [630](../630-what-yielding-got-wrong.md) |
-| 26. Found since 0.3.0 | Where other traffic takes a tenth of the air everywhere, the worst link delivers half of its symbols, and carries up to 2.5 copies | open | [631](../631-rounds-for-the-worst-link.md#the-roofline-without-a-gate) |
+| 26. Found since 0.3.0 | Where other traffic takes a tenth of the air everywhere, the worst link delivers a third to a half of its symbols, and carries up to 3.3 copies | open | [700](../700-a-storm-of-reports.md#the-copies) |
 | 26. Found since 0.3.0 | When a false schedule lapses, a boat with few chunks may start one just before shore does. Its boats then keep to it for 20 idle rounds, since it is older, and shore's neighbours are too busy receiving to hear of it | fixed |  |
 | 26. Found since 0.3.0 | Regular heartbeats both ways over one hop count as relayed, so the fleet gets 35% of the air and not 60% | fixed | [630](../630-what-yielding-got-wrong.md) |
 | 26. Found since 0.3.0 | One boat whose firewall drops Driftnet's port takes a delivery for other traffic, and slows the fleet to 45% | fixed | [630](../630-what-yielding-got-wrong.md) |
@@ -699,5 +699,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | On a slow radio a probe took a queue for latency, and a backlog then took up to six times as long | fixed | [720](../720-a-queue-that-passed-for-latency.md) |
 | 26. Found since 0.3.0 | Boats that restarted together probed the radio in the midst of a schedule | fixed | [722](../722-restarts-looked-like-a-recall.md) |
 | 26. Found since 0.3.0 | Restarts of staged boats looked like a recall, and kept pausing a delivery. Left: the pauses while a verdict awaits such a boat | partly fixed | [722](../722-restarts-looked-like-a-recall.md) |
-| 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | open | [672](../672-the-main-job-with-the-timetable.md#beside-other-traffic) |
+| 26. Found since 0.3.0 | Beside traffic of 10% with no gates, a delivery can add 19 points to its loss in one minute | fixed | [700](../700-a-storm-of-reports.md) |
+| 26. Found since 0.3.0 | Beside other traffic, staged boats take a slow first chunk for none, and the whole fleet searches for a model | fixed | [700](../700-a-storm-of-reports.md#the-changes) |
+| 26. Found since 0.3.0 | Neighbours that win the same round may all go on sending, and other traffic then loses several times as much in that round | open | [700](../700-a-storm-of-reports.md#what-is-left) |
+| 26. Found since 0.3.0 | Beside `even` traffic of 10% with no gates, the worst boat can lose 11 points, for a limit of 10 | open | [700](../700-a-storm-of-reports.md#the-result) |
 | 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine; on an idle one, six boats tried it in that time) | open |  |
