@@ -38,6 +38,9 @@ on seed 55101, which we also tuned on. The last column has the third and fourth 
 
 A dozen boats, on seeds 1 to 3, take 225 to 226 s with no order. A pause of 60 s made that 429 to 442 s, and now makes it 289 to 292.
 
+On the fresh seeds 77001 and 77002, that pause left the outposts at 538 and 464 s, and the convoys at 451 and 419, all wary. They now take 417, 411, 315 and 315 s, and
+none turns wary. With no order, the dozen's trace is the same byte for byte.
+
 ## What is left
 
 **A cap still has the first cause.** Its rounds must be long while it lasts, and news crosses only about four hops in a round, so the notice cannot simply be
