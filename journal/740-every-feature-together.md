@@ -38,6 +38,18 @@ since it is also carried into a folder that comes back, before any mark is writt
 | 5100000481 | It settled in 3,453 s for 2,700, with two captured boats. | Not traced. |
 | 10000000091 | A slow `activate` began 5 s before the boat heard a hold, and took 15 s. The checker allows 10 s for a switch that is under way. | The manual lets that switch finish. The checker is unchanged, so the seed fails. |
 | 10000000162 | A wiped shore with a slow clock gave a cap, heard an older cap with a higher number, obeyed that for a second, and gave its own again. The checker counts that as an early end. | The cap never lapsed. The checker is unchanged, so the seed fails. |
+| 10000002073 | None of 323 boats ended on the last release. Shore's clock had jumped by thousands of hours, on two radios beside other traffic. | Not traced. |
+
+These are the runs. Those that were cut short have only a least count, which is the highest seed that printed anything.
+
+| Seeds from | Played | Failed | The program |
+|---|--:|--:|---|
+| 5100000000 | 480 or more | 3 | Before these mends |
+| 10000000000 | 160 or more | 2 | Before these mends |
+| 10000001000 | 26 or more | 0 | With them |
+| 10000002000 | 180 or more | 1 | With them |
+
+So about one fresh story in 150 fails, and 5,000 in a row will not pass yet. A seed takes 4 to 7 core-seconds on average, and a crowd takes minutes.
 
 ## Fuzzing
 
