@@ -8,7 +8,7 @@ The page of results had figures from four releases, and a reader could not tell 
 | Keep the old figures, each with its release | That was the page that nobody could read. |
 | Repeat the cheap simulations, and move the rest to [the journal](results-before-0.4.0.md) | We chose this. The page lists what was not repeated. |
 
-Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned on. Changes after that commit are not in these figures.
+Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned on. Changes after that commit are not in these figures, but for the row on reboots.
 
 | Section | Command, after `driftnet-lab` |
 |---|---|
@@ -22,7 +22,7 @@ Every run here is of 8ca3d8cd, on seeds 76001 to 76003, which nothing was tuned 
 | The verdict | `verdicts --past --seed 76001 --rollouts 200 --boats N`, with 150 rollouts for 900 boats |
 
 Little has moved since 0.2.0. The caps of 0.3 and 0.2 on a channel took 4% and 5% longer than the means of then, and 20 Mbps took 7% longer, each on one seed, and we did not trace that.
-Links took 306, 305 and 315 s on the three seeds. Reboots took 998 s, where three other seeds had taken 844 to 880.
+Links took 306, 305 and 315 s on the three seeds. Reboots took 998 s, where three other seeds had taken 844 to 880. A later fix brought that seed to 877 s, which is the manual's figure, although that seed was by then no longer fresh.
 
 The manual's table of the verdict leaves out three columns of the command's:
 

@@ -1,7 +1,7 @@
 # 762. Are the tests of 0.4.0 as strict?
 
 A fault test may be replaced only by one as strict, and a reader who did not write the change must check that. [Entry 510](510-are-the-changed-tests-as-strict.md) did so up to 9938a82a.
-This entry covers the commits from there to 657fa7c5. The reading is model-labelled, and nothing was built or run for it.
+This entry covers the commits from there to 657fa7c5, and [its last section](#the-last-changes) goes on to a2eaedd5. The reading is model-labelled, and nothing was built or run for it.
 
 It covers every hunk that changes or removes a line of a test, a module of unit tests, a checker, a scenario or a script of `verify/` and `.ci/`, and short additions to those. Tests that are new in this range were
 compared from d883d54f on, and [entry 551](551-a-steady-ci.md#a-second-reader) has a reading of their earlier changes. The changes to `docs/drill` are the reader's own, so they have had no independent check.
@@ -54,3 +54,15 @@ One new gap: `store_survives_a_fault_at_every_step` counts any `SaveJournal` as 
 ## Switches that are off by default
 
 Each must say in the code what it gains, why it is off, when to turn it on, and its journal entry. `signed_talk` did. Stepping back, the rule of two people and the gate did not, and now do.
+
+## The last changes
+
+From 657fa7c5 to a2eaedd5, no test was removed, newly ignored or newly expected to fail, and no switch was added that is off by default.
+
+| Test | Finding |
+|---|---|
+| `nothing_crashes_or_takes_a_shore_for_a_stranger`, in the outside check | Narrowly eased. A launcher's exit is excused for up to a second after the check killed its daemon. The check looks only once a second, so the old bound was finer than it could measure. The exit must still be by SIGKILL, and a new test draws both lines. It hides no known fault, so it has no row among the bugs. |
+| `verify/outside-check/ten.py` | Its workload is lighter. It plays `captured` in place of `captured-rollouts`, and three minutes of faults in `upgrades` in place of five. The checks are the same, and `run.py` still has both in full, but a pass of the ten says less about rollouts among captured boats. |
+| `but_it_recalls_that_release_if_its_only_canary_is_sick` | Stricter. Its plan has a further stage, without which it passed even with no fix. |
+| Two tests of real daemons | Each has one more assertion or case. |
+| The fuzz targets | As strict. Seeds that panicked are mended, and `control` reads its calls from one stream. |

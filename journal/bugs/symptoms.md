@@ -110,13 +110,13 @@ the release is to blame.
 As long as `status` shows more and more boats holding the release, wait. If the release is urgent,
 [carry it to the boats](../../docs/runbook.md#carrying-a-release-to-an-island).
 
-- If a tenth of the boats restart each minute, a delivery on a shared channel takes over a third longer.
+- If a tenth of the boats restart each minute, a delivery on a shared channel takes about a third longer.
 - A backlog of several whole models or large deltas can take two hours on a 1 Mbps radio or under a cap.
 - At about 100 kbps under a cap, even a small model can take hours, and a rollback can take a minute or more to leave a crowd.
 - On a channel, a small release now and then waits for over two minutes behind a large one on another track.
 - `publish` cannot size chunks for the fleet's depth with `--records`, or just after shore starts. At 60 hops, delivery
   then takes a fifth longer.
-- A delivery on a channel takes four times as long or more if frames are delayed by over 0.8 seconds, and can stall if
+- A delivery on a channel takes four times as long or more if frames are delayed by over three seconds, and can stall if
   the radio is about a hundred times slower than `radio.rate`. Lower `rate` to the true figure.
 - If a further radio is short, very lossy or on few boats, a relay that no other boat can replace may send a delta on both radios.
   Its neighbours then hear up to three copies.
