@@ -38,7 +38,7 @@ since it is also carried into a folder that comes back, before any mark is writt
 | 5100000481 | It settled in 3,453 s for 2,700, with two captured boats. | Not traced. |
 | 10000000091 | A slow `activate` began 5 s before the boat heard a hold, and took 15 s. The checker allows 10 s for a switch that is under way. | The manual lets that switch finish. The checker is unchanged, so the seed fails. |
 | 10000000162 | A wiped shore with a slow clock gave a cap, heard an older cap with a higher number, obeyed that for a second, and gave its own again. The checker counts that as an early end. | The cap never lapsed. The checker is unchanged, so the seed fails. |
-| 10000002073 | None of 323 boats ended on the last release. Shore's clock had jumped by thousands of hours, on two radios beside other traffic. | Not traced. |
+| 10000002073 | Shore refused the last stage, which the story gives only once. It had restarted, and 2 minutes after the faults ended only one of the three boats that it needs had answered its roll call. The other 321 are behind a lone relay, at 1 Mbps. Shore signed stages again 200 s later, and no promise was broken. | Open. Why the answers were so slow is not traced. |
 
 These are the runs. Those that were cut short have only a least count, which is the highest seed that printed anything.
 

@@ -692,7 +692,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A boat whose disk fills during shore's hold steps back a version at its next start, if it has switched since the hold ended (swarm seed 5100000066). Left: the crew's hold has the same rule, which matters after a reboot (from reading) | partly fixed | [740](../740-every-feature-together.md) |
 | 26. Found since 0.3.0 | A sick release stays on its only canary if its rollout began before `two-people on`, and `status` says that the rollout runs by itself | fixed |  |
 | 26. Found since 0.3.0 | Two captured boats recall a good release while most of the other boats are held (swarm seed 5100000072) | open | [740](../740-every-feature-together.md) |
-| 26. Found since 0.3.0 | In swarm seed 10000002073 none of 323 boats ends on the last release (not traced) | open | [740](../740-every-feature-together.md#what-else-the-seeds-showed) |
+| 26. Found since 0.3.0 | With a crowd behind a lone relay, a restarted shore can refuse stages for minutes, until three boats have answered its roll call (swarm seed 10000002073) | open | [740](../740-every-feature-together.md#what-else-the-seeds-showed) |
 | 26. Found since 0.3.0 | Swarm seeds 10000000091 and 10000000162 fail where a checker asks for more than the manual promises, and 5100000481 settles late (not traced) | open | [740](../740-every-feature-together.md#what-else-the-seeds-showed) |
 | 26. Found since 0.3.0 | A shore that is cut off, and hears from the boats of a revocation that it lacks, refuses every token and says that it has only just started. Left: a rollback by token is refused there too | partly fixed |  |
 | 26. Found since 0.3.0 | A boat that rebuilds its factory version from the air can log a disk error on a sound disk (outside check, `starts` seed 10012; not traced) | open |  |
