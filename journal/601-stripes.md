@@ -106,7 +106,7 @@ The last boat held the release after 625 s, with a median of 598 s, and the simu
 115 s for a core, although a quarter of the processors' time was idle near the end. Three boats had each counted about 190 rounds on their two radios together, which needs only 126 for 42 chunks.
 
 We have not found the cause. The daemons all wake for the same frames, so 32 cores may still be too few for 2,000 radios. Or a real host may have a fault that shows only in a large fleet.
-The same fleet on several machines would tell those apart.
+The same fleet on several machines would tell those apart. [On eleven](730-the-main-job-on-many-machines.md#the-host-or-the-product) it took about 500 s.
 
 ## The designs that lost
 

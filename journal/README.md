@@ -13,7 +13,7 @@ Start here. Each of these entries explains a part of today's design, although la
 | **Records and keys** | [signed records that only grow](05-the-records.md) · [changing keys at sea](20-keys.md) · [keys outside Driftnet](222-keys-outside-driftnet.md) · [mending a split fleet](434-crossing-between-branches.md) · [tracks and labels](170-tracks-and-labels.md) |
 | **A boat's safety** | [the store](04-the-store.md) · [two places](90-one-type-for-both-places.md) · [corruption](22-rot.md) · [what the detector has loaded](260-the-record-of-the-detectors.md) · [a deputy keeps the deadline](261-a-deputy-keeps-the-deadline.md) · [the launcher](213-the-launcher.md) · [a safe moment](690-a-safe-moment.md) |
 | **Deltas** | [deltas](06-deltas.md) · [tensors](28-tensors.md) · [fitted weights](146-fitted-recipes.md) |
-| **Deliveries** | [a schedule on a channel](12-the-beat.md) · [delegates in a crowd](58-delegates.md) · [a timetable from shore](670-a-timetable-from-shore.md) · [standing feeds on links](132-standing-feeds.md) · [wrong symbols](26-wrong-symbols.md) · [stripes on several radios](601-stripes.md) |
+| **Deliveries** | [a schedule on a channel](12-the-beat.md) · [delegates in a crowd](58-delegates.md) · [a timetable from shore](670-a-timetable-from-shore.md) · [standing feeds on links](132-standing-feeds.md) · [wrong symbols](26-wrong-symbols.md) · [stripes on several radios](601-stripes.md) · [a sender on a late host](731-a-sender-on-a-late-host.md) |
 | **Sharing the air** | [one account for each radio](560-one-account-with-a-limit-that-varies.md) · [room for other traffic](570-room-for-other-traffic.md) · [the kernel keeps the gate's deadline](591-the-kernel-keeps-the-deadline.md) · [an order about the air](650-an-order-about-the-air.md) |
 | **The verdict** | [the reports' way to shore](17-the-way-home.md) · [canaries drawn by lot](72-the-verdict-by-lots.md) · [the plain rule for small fleets](74-the-plain-rule.md) · [healthy must be shown](270-healthy-is-shown.md) · [each version's own evidence](312-a-boat-remembers-each-version.md) · [stepping back](77-stepping-back.md) |
 | **Shore** | [state from an ordered log](85-state-from-an-ordered-log.md) · [a shared log in etcd](163-the-shared-log.md) · [one proof of being current](302-one-gate-for-being-current.md) · [the fleet is shore's witness](400-the-fleet-is-shores-witness.md) · [what exit code 0 means](322-exit-0-means-both-places.md) · [a hold is a length of time](410-a-hold-is-a-length-of-time.md) · [two people](691-two-people.md) · [the history](680-the-history.md) |
