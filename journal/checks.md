@@ -2,7 +2,7 @@
 
 ## Open findings
 
-These were open at ea389e4e. [One section](#the-evidence-on-one-commit) has the runs of that commit and the one before it, and [the next](#twelve-runs-on-f7173dfe) has later ones. In none of those did a forged model or program run, or a revert come late.
+[The last section](#ten-runs-on-the-final-code-of-040) has the latest runs, in which needless stops are still open. The findings below were open at ea389e4e. [One section](#the-evidence-on-one-commit) has the runs of that commit and the one before it, and [the next](#twelve-runs-on-f7173dfe) has later ones. In none of those did a forged model or program run, or a revert come late.
 
 | | Finding |
 |---|---|
@@ -1008,3 +1008,29 @@ The older kinds were then played on the same program and cores, with one more of
   From reading `proof.rs`, a boat's checkpoint had named a revocation from another shore. Shore cannot tell which token that was, so the refusal is sound, but the manual did not tell of it and the message was false. The check still counts it.
 - **AN. Shore lacked reports for two minutes in a calm.** All 27 staged boats had loaded the release within 5 s of the last stage, and 100 s later shore still awaited four. The relay was then under 3 s late.
   That run has a false shore, so this is probably [the known bug](362-the-old-demands.md), but we did not trace it.
+
+## Ten runs on the final code of 0.4.0
+
+`ten.py` played these side by side, once, on the program of a2eaedd5. Fourteen simulations of low priority ran beside them on 24 of the 32 cores, and the load reached 94.
+**Eight kept every promise, and two did not,** so the aim of ten in a row is missed. No forged or rolled-back model ran, no revert was late, and none of the checks of daily work found a breach.
+
+| Seed | Kind | Took | Starved, and the relay's worst delay | Result |
+|---|---|--:|--:|---|
+| 10101 | `starts` | 376 s | 1 s, 0.7 s | All kept, with the standing excuses for lost disks |
+| 10102 | `keys` | 390 s | 90 s, 8.6 s | **Broken:** two needless stops |
+| 10103 | `weather` | 691 s | 20 s, 2.5 s | All kept, with an excuse for a lost model |
+| 10104 | `captured` | 410 s | 96 s, 6.4 s | All kept, with the same excuse |
+| 10105 | `api` | 632 s | 82 s, 1.6 s | All kept |
+| 10106 | `upgrades`, with 180 s of faults for the usual 300 | 840 s | No, 0.4 s | All kept |
+| 10107 | `moments` | 438 s | 3 s, 0.5 s | All kept |
+| 10108 | `sharing` | 576 s | 39 s, 3.1 s | All kept |
+| 10109 | `images` | 506 s | 3 s, 0.7 s | **Broken:** `rollout wait` exited 1 (AO) |
+| 10110 | `clocks` | 461 s | 3 s, 0.7 s | All kept |
+
+- **The stops of 10102** were each of a detector that was already off. A deputy had stopped it, and the next daemon did so again, 7 and 1.5 s later. Nothing notes that `stop` has succeeded, as [entry 247](247-needless-stops.md) found. The load does not explain that.
+- **AO. An image took away a rollout that a client was waiting for.** The rollout had been confirmed 2.4 s before shore was put back. Shore learnt the release and its first stage from the boats, but not the plan.
+  The wait then exited 1, with "shore knows of no rollout of version 5". That answer is true, and an image does lose the orders since it was taken. But the check demands that a wait for a confirmed rollout end with one of the rollout's own codes, and we did not change it.
+
+The 24 checks of daily work examined from one case to 5,898 each, but for `a_paused_boat_keeps_its_chunks`, which had none. Run 10009 gave it 119.
+Few cases tested that no symbol goes in a pause (5), that an image ends no pause (8), and that it frees no number (3).
+Fourteen other kinds and the scripted trials were not played on this program. AM did not recur, although only its message and the manual have changed.
