@@ -36,7 +36,7 @@ The sections below list every entry by the time at which it was written, includi
 | **The verdict** | [healthy must be shown](270-healthy-is-shown.md) · [evidence names its release](271-evidence-names-its-release.md) · [a second opinion](272-a-held-stage-gets-a-second-opinion.md) · [falls beside steady neighbours](306-falls-beside-steady-neighbours.md) · [a fresh lot confirms a fault](307-a-fresh-lot-confirms-a-fault.md) · [small fleets, and what stays open](308-small-fleets-and-what-stays-open.md) · [a pause belongs to a version](310-a-pause-belongs-to-a-version.md) · [a stage is a set of boats](311-a-stage-is-a-set-of-boats.md) · [a boat remembers each version](312-a-boat-remembers-each-version.md) · [mates are measured from one baseline](332-mates-are-measured-from-one-baseline.md) · [stories with a past](333-stories-with-a-past.md) · [what the stories with a past find](334-what-the-stories-with-a-past-find.md) · [a fleet with a past](348-a-fleet-with-a-past.md) · [stories that draw more](440-stories-that-draw-more.md) · [no sample is chosen by its value](441-no-sample-is-chosen-by-its-value.md) · [a late sickness of some boats](442-a-late-sickness-of-some-boats.md) · [five smaller faults](443-five-smaller-faults-of-the-verdict.md) · [which number is the score](460-which-number-is-the-score.md) · [the ages of crashes](444-the-ages-of-crashes.md) · [the boats around a fall](521-the-boats-around-a-fall.md) · [a safe moment](690-a-safe-moment.md) · [one boat among held ones](620-one-boat-among-held-ones.md) · [a baseline of one sample](741-a-baseline-of-one-sample.md) |
 | **What shore has confirmed** | [a hold is a length of time](410-a-hold-is-a-length-of-time.md) · [which of two holds came first](530-which-of-two-holds-came-first.md) · [the parts of shore](532-the-parts-of-shore.md) · [shores meet only the last release](411-shores-meet-only-the-last-release.md) · [an all-clear](258-an-all-clear-needs-the-boats-own-word.md) · [duties from the log](275-duties-come-from-the-log.md) · [one queue of orders](276-one-queue-of-orders.md) · [a late entry goes last](280-a-late-entry-goes-last.md) · [trusting a token](281-when-a-token-is-trusted.md) · [earning the lead](282-earning-the-lead.md) · [one clock](283-one-clock-for-all-shores.md) · [one gate for being current](302-one-gate-for-being-current.md) · [when a restore has caught up](303-when-a-restore-has-caught-up.md) · [a seal on the shared log](304-a-seal-on-the-shared-log.md) · [a shore answers for what it staged](305-a-shore-answers-for-what-it-staged.md) · [exit code 0 means that both places have the order](322-exit-0-means-both-places.md) · [which models shore's second place keeps](323-models-in-the-second-place.md) · [shore remembers each release and rollback that it took](325-shore-remembers-what-it-took.md) · [when the shores' word is proof](340-the-shores-word.md) · [where shore's disks are](341-where-shores-disks-are.md) · [one home for a version's settings](344-one-home-for-a-versions-settings.md) · [who answers for a rollback](345-who-answers-for-a-rollback.md) · [a restore overrules](370-a-restore-overrules-what-did-not-know-of-it.md) · [the bookmark](371-a-bookmark-outside-both-places.md) · [what the page may say](470-what-the-page-may-say.md) · [a shore with a long past](621-a-shore-with-a-long-past.md) · [two people](691-two-people.md) |
 | **An old shore** | [the fleet is shore's witness](400-the-fleet-is-shores-witness.md) · [two faults of a long life](401-two-faults-of-a-long-life.md) · [three tests that passed by luck](402-three-tests-that-passed-by-luck.md) |
-| **On the air and the backhaul** | [what crosses a slow backhaul, and in what order](314-what-crosses-a-slow-backhaul.md) · [the search for a model crosses the backhaul](315-the-search-crosses-the-backhaul.md) · [a release is remembered while it is some boat's newest](316-releases-in-service.md) · [a capped boat visits a schedule that keeps another cap](329-a-capped-boat-visits-other-schedules.md) · [one account for the radio (undone)](330-one-account-for-the-radio.md) · [one account for the radio, again](354-one-account-for-the-radio-again.md) · [a station stays on its radio](480-a-station-stays-on-its-radio.md) · [the radio apart from the station](490-the-radio-apart-from-the-station.md) · [several radios for a station](600-several-radios-for-a-station.md) · [stripes](601-stripes.md) · [a further radio must not slow a delivery](660-a-further-radio-must-not-slow-a-delivery.md) · [two copies over all radios](661-two-copies-over-all-radios.md) · [where the seconds go on several radios](662-where-the-seconds-go-on-several-radios.md) · [a relay's licence was drowned](663-a-relays-licence-was-drowned.md) · [a timetable from shore](670-a-timetable-from-shore.md) · [why a slow backhaul was quicker](671-why-a-slow-backhaul-was-quicker.md) · [the main job with the timetable](672-the-main-job-with-the-timetable.md) · [a storm of reports](700-a-storm-of-reports.md) · [where the simulated time goes](710-where-the-simulated-time-goes.md) · [the fleets that got no timetable](711-the-fleets-that-got-no-timetable.md) · [gateways were taken for liars](712-gateways-were-taken-for-liars.md) |
+| **On the air and the backhaul** | [what crosses a slow backhaul, and in what order](314-what-crosses-a-slow-backhaul.md) · [the search for a model crosses the backhaul](315-the-search-crosses-the-backhaul.md) · [a release is remembered while it is some boat's newest](316-releases-in-service.md) · [a capped boat visits a schedule that keeps another cap](329-a-capped-boat-visits-other-schedules.md) · [one account for the radio (undone)](330-one-account-for-the-radio.md) · [one account for the radio, again](354-one-account-for-the-radio-again.md) · [a station stays on its radio](480-a-station-stays-on-its-radio.md) · [the radio apart from the station](490-the-radio-apart-from-the-station.md) · [several radios for a station](600-several-radios-for-a-station.md) · [stripes](601-stripes.md) · [a further radio must not slow a delivery](660-a-further-radio-must-not-slow-a-delivery.md) · [two copies over all radios](661-two-copies-over-all-radios.md) · [where the seconds go on several radios](662-where-the-seconds-go-on-several-radios.md) · [a relay's licence was drowned](663-a-relays-licence-was-drowned.md) · [a timetable from shore](670-a-timetable-from-shore.md) · [why a slow backhaul was quicker](671-why-a-slow-backhaul-was-quicker.md) · [the main job with the timetable](672-the-main-job-with-the-timetable.md) · [a storm of reports](700-a-storm-of-reports.md) · [where the simulated time goes](710-where-the-simulated-time-goes.md) · [the fleets that got no timetable](711-the-fleets-that-got-no-timetable.md) · [gateways were taken for liars](712-gateways-were-taken-for-liars.md) · [the main job against two old versions](713-the-main-job-against-two-old-versions.md) |
 | **The root** | [voided stages](430-shore-signs-voided-stages-again.md) · [a split is prevented, or noticed](431-a-split-is-prevented-and-noticed.md) · [a random number in a fleet's identity](432-a-random-number-in-the-fleets-identity.md) · [a trial's limits](433-a-trial-is-timed-by-the-radio-it-runs-on.md) · [crossing between branches](434-crossing-between-branches.md) · [what was left of a split](531-what-was-left-of-a-split.md) |
 | **Models** | [what `fit` measures](290-what-fit-measures.md) · [frozen weights](291-frozen-weights-under-factors.md) · [files in the log](292-files-in-the-log.md) · [withdrawn releases](285-what-a-rotation-leaves-of-a-withdrawn-release.md) · [secrets](461-secrets-and-what-is-left-out.md) · [ruined weights](462-ruined-weights.md) |
 | **Checking** | [the changed tests](300-are-the-changed-tests-as-strict.md) · [what the fixes cost the main job](301-what-the-fixes-cost-the-main-job.md) · [what the later fixes cost the main job](335-what-the-later-fixes-cost.md) · [are the later changed tests as strict?](336-are-the-later-changed-tests-as-strict.md) · [sixteen contradictions](346-sixteen-contradictions.md) · [the old demands](362-the-old-demands.md) · [what the third fixes cost the main job](363-what-the-third-fixes-cost.md) · [are those changed tests as strict?](364-are-the-third-changed-tests-as-strict.md) · [the cost on real daemons](390-what-the-fixes-cost-on-real-daemons.md) · [tests that assumed an order](391-tests-that-assumed-an-order.md) · [are the last changed tests as strict?](392-are-the-last-changed-tests-as-strict.md) · [what all the fixes cost](393-what-all-the-fixes-cost.md) · [the tests that changed after 0.3.0](510-are-the-changed-tests-as-strict.md) · [a steady CI, and the tests that it changed](551-a-steady-ci.md) · [the outside check learns daily work](750-the-outside-check-learns-daily-work.md) · [every feature together](740-every-feature-together.md) |
