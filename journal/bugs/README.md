@@ -662,7 +662,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A short queue on links stalls a delivery whose round trip takes minutes | fixed | [561](../561-a-short-queue-on-links.md#a-very-distant-link) |
 | 26. Found since 0.3.0 | With gates, half of the drawn fleets lose more of their other traffic, or hold it longer, than the targets allow | partly fixed | [640](../640-a-period-played-back-in-the-rest.md#the-result) |
 | 26. Found since 0.3.0 | On links, a boat whose download had stalled kept its reports back for a minute, so `publish` at a restored shore gave up | fixed | `on_links_a_download_holds_routine_reports_only_until_its_symbols_stop` |
-| 26. Found since 0.3.0 | On two radios, 1,000 real daemons on one machine take 625 s where the simulator takes 418 (not traced) | open | [601](../601-stripes.md#on-real-daemons) |
+| 26. Found since 0.3.0 | On two radios, 1,000 real daemons take 625 s on one machine, and about 500 on eleven, where the simulator takes 418 (late hosts are the likely cause; no punctual ones were to be had) | open | [730](../730-the-main-job-on-many-machines.md#the-host-or-the-product) |
+| 26. Found since 0.3.0 | Beside traffic of 5%, a delivery adds 9 points to its loss in one minute, for a limit of 5, when shore is lost and boats restart forty at a time (not traced) | open | [732](../732-faults-and-power-cuts-on-many-machines.md#faults-make-a-delivery-harm-control) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |
 | 26. Found since 0.3.0 | On a slow radio, whole symbols take gated spells under the floor of a fifth of the air | fixed | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | Two radios on one interface take each other's frames for other traffic, and fall to a fifth of the air | fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
