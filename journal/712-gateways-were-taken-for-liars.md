@@ -18,7 +18,7 @@ All runs here are of the 300 boats of `coast-9.csv` with 30 random gateways, and
 | That wait, and no check of promises at all | 459 | 1 | |
 | That wait, and a boat at hop 1 is never taken to boast | 475 | 1 | |
 
-The rejected rules are on the branches `s4-slow-whole-turns` and `s4-slow-chunk-order`.
+The rejected rules are on the branches `whole-turns` and `chunk-order`.
 
 ## The wrong guesses
 

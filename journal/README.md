@@ -18,7 +18,7 @@ Start here. Each of these entries explains a part of today's design, although la
 | **The verdict** | [the reports' way to shore](17-the-way-home.md) · [canaries drawn by lot](72-the-verdict-by-lots.md) · [the plain rule for small fleets](74-the-plain-rule.md) · [healthy must be shown](270-healthy-is-shown.md) · [each version's own evidence](312-a-boat-remembers-each-version.md) · [stepping back](77-stepping-back.md) |
 | **Shore** | [state from an ordered log](85-state-from-an-ordered-log.md) · [a shared log in etcd](163-the-shared-log.md) · [one proof of being current](302-one-gate-for-being-current.md) · [the fleet is shore's witness](400-the-fleet-is-shores-witness.md) · [what exit code 0 means](322-exit-0-means-both-places.md) · [a hold is a length of time](410-a-hold-is-a-length-of-time.md) · [two people](691-two-people.md) · [the history](680-the-history.md) |
 | **The code and its formats** | [four layers](540-four-layers-for-the-program.md) · [one server for socket and API](218-two-ways-into-one-server.md) · [old data always opens](89-old-data-always-opens.md) |
-| **Testing** | [the simulator](07-the-simulator.md) · [the rig](10-the-rig.md) · [the swarm](24-the-swarm.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) · [the outside check](103-one-outside-check.md) · [a steady CI](551-a-steady-ci.md) · [where 1,000 real daemons spend their time](730-the-main-job-on-many-machines.md) · [faults and power cuts on many machines](732-faults-and-power-cuts-on-many-machines.md) · [the tests that changed for 0.4.0](762-are-the-tests-of-0.4.0-as-strict.md) |
+| **Testing** | [the simulator](07-the-simulator.md) · [the rig](10-the-rig.md) · [the swarm](24-the-swarm.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) · [the outside check](103-one-outside-check.md) · [a steady CI](551-a-steady-ci.md) · [the figures of 0.4.0](780-the-figures-of-0.4.0.md) · [where 1,000 real daemons spend their time](730-the-main-job-on-many-machines.md) · [faults and power cuts on many machines](732-faults-and-power-cuts-on-many-machines.md) · [the tests that changed for 0.4.0](762-are-the-tests-of-0.4.0-as-strict.md) |
 | **The manual** | [what an operator reads](760-a-manual-for-a-newcomer.md) · [one release's figures](761-the-figures-of-the-manual.md) |
 
 The sections below list every entry by the time at which it was written, including the designs that were later replaced.

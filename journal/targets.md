@@ -10,18 +10,21 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 
 | What | 0.3.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| [The main job on a silent channel](672-the-main-job-with-the-timetable.md), mean of 30 fresh fleets (seeds 79001 to 79003) | 834 | 818 | No slower | Met. Two take over 900 s, for three, and the worst takes 945, for 944. [Some outposts](670-a-timetable-from-shore.md#what-is-left) of other seeds still take over 1,100 |
-| [Beside other traffic](672-the-main-job-with-the-timetable.md#beside-other-traffic), `even` at 5% on ten fresh fleets: mean seconds; worst loss | 1,777; 29, on other seeds | 1,881; 2.7 | 1,600; 3 | Seconds missed. All ten keep the limit on loss |
-| The same with gates | | 1,147; 3.3 | 1,100; 2 | Missed. Two of the ten break the limit on loss |
-| `even` at 10%. This row and the next three are four of those fleets, and the figures for 0.3.0 are from the archipelago | Over 7,200; 42 | 3,114; 18.8 | 2,400; 5 | Missed. One breaks the limit on loss, and all carry over two copies |
-| `relayed` at 10% | 1,663; 95 | 3,559; 12.8 | 2,000; 5 | Missed. Three break the limit on loss |
-| With gates, `even` at 10% | | 1,573; 3.8 | 1,400; 2 | Missed. One breaks the limit on loss |
-| With gates, `relayed` at 10% | | 1,703; 2.8 | 1,200; 3 | Seconds missed |
+| [The main job on a silent channel](713-the-main-job-against-two-old-versions.md), mean of 40 fresh fleets, timed in turn | 830 | 825 | No slower | Met. The first whole version takes 1,830 s, for 832, on 30 more |
+| Fresh fleets over 900 s whose yardstick is under 820 s | | 0 of 70 | None in 100 | Met on too few. Two with higher yardsticks take 935 and 1,134 s, and [some outposts cannot beat 980](711-the-fleets-that-got-no-timetable.md) |
+| Any fresh fleet, against its yardstick | 1.30 | 1.37 | 1.15 | Missed by 11 of 30, all of them under 900 s. The two figures are of different fleets |
+| [Beside other traffic](780-the-figures-of-0.4.0.md), `even` at 5% on ten fresh fleets: mean seconds; worst loss | 1,777; 29, on other seeds | 1,932; 2.6 | 1,600; 3 | Seconds missed. All keep the limit on loss, but in two the worst boat loses over ten points, and three carry over two copies |
+| The same with gates | | 1,114; 2.0 | 1,100; 2 | Seconds missed narrowly. All ten keep the limit on loss, but [an earlier survey](700-a-storm-of-reports.md) still loses 3.2 |
+| `even` at 10%. This row and the next three are four of those fleets, and the figures for 0.3.0 are from the archipelago | Over 7,200; 42 | 3,228; 3.1 | 2,400; 5 | Seconds missed. All carry over two copies, and one carries 3.36 |
+| `relayed` at 10% | 1,663; 95 | 3,407; 5.5 | 2,000; 5 | Missed. One of the four is over the limit on loss |
+| With gates, `even` at 10% | | 1,651; 2.1 | 1,400; 2 | Missed. One of the four is over the limit on loss |
+| With gates, `relayed` at 10% | | 1,723; 1.7 | 1,200; 3 | Seconds missed. None of the four is over the limit on loss |
+| [Loss while boats restart forty at a time](732-faults-and-power-cuts-on-many-machines.md), at 5% | | 8.8 | 3 | Missed, on real daemons and in the simulator, for a cause that is not traced |
 | [Other traffic in frames of 1,400 bytes](630-what-yielding-got-wrong.md), on 100 boats: loss | 25 | 1.7 to 2.3 | 3 | Met, but such frames wait up to 130 ms for a hop, for 80 |
 | The breaches of the cap, 20.52 to 20.55 | | | None | [Partly met](560-one-account-with-a-limit-that-varies.md). Rollbacks in a crowd, and fleets with unset clocks, still break it |
 | [Other traffic's round trip on links](561-a-short-queue-on-links.md), in ms: one hop; in a fleet | 261; 289 | 54; 227 | Short | Met for one hop only |
-| [A signed order](650-an-order-about-the-air.md) that pauses deliveries, caps them or gives them all the air | | | | Met on 100 simulated boats and a few real ones. After a cap, a channel takes a minute to regain its pace |
-| [Two radios](601-stripes.md), the same 30 fleets: mean; worst | | 446; 502 | 415; 600 | The mean is missed, and the design's bound is about 433 at nine hops. No link carried over 1.66 copies |
+| [A signed order](650-an-order-about-the-air.md) that pauses deliveries, caps them or gives them all the air | | | | Met on 100 simulated boats and a few real ones. [A pause of a minute costs little more than that](770-what-an-order-leaves-behind.md), but a short cap costs three minutes |
+| [Two radios](780-the-figures-of-0.4.0.md), 20 fresh fleets: mean; worst | | 447; 522 | 415; 600 | The mean is missed, and [the design's bound](710-where-the-simulated-time-goes.md) is 438 at nine hops |
 | Three radios, mean of four fleets | | 331 | 310 | Missed |
 | [Two radios](662-where-the-seconds-go-on-several-radios.md), one run each on 1,000 boats: the air of `sea`, without its drift; 10% on the first; the first dies at the peak | | 673; 821; 652 | 900; 900; one radio's time | Met. The second radio's death was not played at this size |
 | [A second radio of 11 Mbps on a third of the boats](660-a-further-radio-must-not-slow-a-delivery.md), one fleet | | 682 | 600 | Missed. No run with a further radio was clearly slower than on one, but a pair of boats can carry 2.8 copies |
@@ -31,14 +34,25 @@ The sections after this one are from 0.2.0. Loss is the points that a delivery a
 | Of those releases, the ones that need a person | 43 | 26 to 50 | 20 | Missed. The two figures are two small samples |
 | No size of fleet is judged worse | | | | Met for wrong verdicts. Three boats need a person 140 times, for 111 |
 | Fleets on 0.3.0 and 0.2.0 take this program at sea | | | | Met on three real daemons, in CI |
-| [The main job on 1,000 real daemons](601-stripes.md#on-real-daemons), with two radios | | 625 | Within 5% of 418 | Missed, for a cause that is not found. Sixty daemons match the simulator. One radio, and other traffic, have not been run at this size |
+| [The main job on 1,000 real daemons](730-the-main-job-on-many-machines.md), on eleven machines: one radio; two | | 858; 498 | Within 5% of the simulator's 840; 418 | Met for one radio and missed for two, mostly because the hosts ran late. Every run failed the rig's bound on lag |
+| The same beside 5% of other traffic: with no gates; with them | | 1,881; 1,392 | The simulator's 1,751; 1,227 | Control lost about as much as in the simulator, and the delivery took 7% and 13% longer |
 | Crates whose modules form a circle | | 6 | 0 | Missed. The program and shore have none now, and the detector's decisions are still among threads and files |
-| `.ci/run` on 32 cores, in minutes | | About 24 | 15 | Missed. The simulations take most of it |
+| `.ci/run` on 32 cores, in minutes | | About 23 | 15 | Missed. The simulations take most of it |
 | [A shore with 10,000 boats and 300 rollbacks](621-a-shore-with-a-long-past.md): seconds for `status`; idle share of a core; seconds for a rollback beside 50 clients | | 0.43; 5%; 1.3 to 1.6 | 1; 10%; no wait | Met in one run, in which one boat reports. With no clients a rollback takes 0.8 to 1.1 s |
-| Reboots, slow frames, harsh air, gateways, backlogs under a cap, and links | | | | Missed as before. [The gateways' case is explained](671-why-a-slow-backhaul-was-quicker.md), and [caps that differ are mended](651-many-probes-and-a-slow-visit.md) |
+| [A tenth of the boats restart each minute](722-restarts-looked-like-a-recall.md), against a calm run: 130 boats; 300 | 1.34 | 1.22; 1.35 | 1.15 | Missed. The bound for today's repairs is about 1.15 |
+| [Frames that take 0.9 s](721-frames-that-take-seconds.md), against none, on 100 boats: 45 MB; 9 MB | Over 4 | 1.18; 2.3 | 1.5 | Met only for a large delta |
+| [A backlog](720-a-queue-that-passed-for-latency.md), against its bytes: on a slow radio; under a cap | Up to 5.5 | 1.27; 1.37 | 1.3 | Met only with no cap. A small model on the slowest capped radio still takes over an hour. [Caps that differ are mended](651-many-probes-and-a-slow-visit.md) |
+| [`rough`; `physical`; `sea`; links](723-harsh-air-and-links-measured-again.md), one run each | 970; 1,008; 1,488; 308 | 921; 1,028; 1,610; 310 | 900; 940; 1,250; 275 | Missed, and nothing new was tried |
+| [Gateways on a quick backhaul](712-gateways-were-taken-for-liars.md), 300 boats on a fresh seed | | 471, for 531 | 1.1 times the model | Two causes are mended, but the model's fleet was not played |
 | [A year of 900 boats' history](680-the-history.md), in seconds for a question | | 0.01 to 0.95 | 1 | Met narrowly, on made-up data. What the entries add to a delivery was not measured by itself |
-| [A safe moment](690-a-safe-moment.md), and [two people](691-two-people.md) | | | | Built. Only the first has had an independent check, of 25 minutes |
-| A release knows its hardware; pairs | | | | Not begun |
+| [A safe moment](690-a-safe-moment.md), and [two people](691-two-people.md) | | | | Built. Independent checks found faults in both, which are mended |
+| A release knows its hardware; pairs; planning | | | | Not begun |
+| [The manual](760-a-manual-for-a-newcomer.md), in words for operators | About 35,000 in all | 27,900 | 22,000 | Missed. It has the three recipes, but no newcomer has followed it |
+| The factory; one slow boat | | | | `enrol --csv`, `--identity-only`, `--gateway` and `import --stopped` are built. `status BOAT` lacks each link's loss, and during a delivery its report can be minutes old |
+| [The outside check](checks.md) keeps every promise on ten fresh seeds | | 8 | 10 | Missed. No forged or rolled-back model ran |
+| [Fresh swarm seeds](780-the-figures-of-0.4.0.md#the-other-evidence) that pass | | 598 of 600 | 5,000 of 5,000 | Missed. Before the last fixes, 6 of about 850 failed |
+| 1,000 daemons through faults; real power cuts | | | No promise broken | Met in one run each, apart from control's loss and the bound on lag |
+| [Fuzzing](740-every-feature-together.md#fuzzing) | | 16 targets | Each for some minutes | Two minutes each, before the last fixes, found nothing |
 
 ## The main job on a channel
 

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 675, 523 are fixed, 76 are partly fixed, 35 are open, and 41 are limits that no station can avoid, or that break no promise.
+Of the 704, 534 are fixed, 82 are partly fixed, 47 are open, and 41 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -706,3 +706,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | Neighbours that win the same round may all go on sending, and other traffic then loses several times as much in that round | open | [700](../700-a-storm-of-reports.md#what-is-left) |
 | 26. Found since 0.3.0 | Beside `even` traffic of 10% with no gates, the worst boat can lose 11 points, for a limit of 10 | open | [700](../700-a-storm-of-reports.md#the-result) |
 | 26. Found since 0.3.0 | A config that sets a cap, sent during a delivery to boats whose shore has that cap already, was tried by no boat in four minutes (one run on a loaded machine; on an idle one, six boats tried it in that time) | open |  |
+| 26. Found since 0.3.0 | Beside only 5% of other traffic with no gates, a narrow fleet can carry 2.8 copies on a link, and its worst boat can lose 13 points | open | [780](../780-the-figures-of-0.4.0.md) |
+| 26. Found since 0.3.0 | Swarm seed 10001000119 never settles (not traced), and in 10001000458 the checker seems to count a hold that was refused | open | [780](../780-the-figures-of-0.4.0.md#the-other-evidence) |
+| 26. Found since 0.3.0 | `rollout wait` exits with 1, and not with a code of its own, when an old image of shore has lost the rollout (outside check, `images` seed 10109) | open | [checks](../checks.md) |
+| 26. Found since 0.3.0 | For about ten minutes after an order about the air, a liar can hold a fleet at the order's pace unnoticed (from reading) | open | [770](../770-what-an-order-leaves-behind.md#what-is-left) |
+| 26. Found since 0.3.0 | A liar that fills a boat's table with made-up names can make it believe a latency of 3 s (from reading) | open | [721](../721-frames-that-take-seconds.md) |
+| 26. Found since 0.3.0 | `status BOAT` gives no loss for each link, and no fresh progress during a delivery | open |  |
+| 26. Found since 0.3.0 | On a busy machine, the rig's search for the callers among etcd members feeds on itself, and starves the run | fixed | [780](../780-the-figures-of-0.4.0.md#hunting-tests-that-fail-by-chance) |
