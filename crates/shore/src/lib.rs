@@ -78,8 +78,9 @@ pub use self::{
         Token,
     },
     orders::{
-        Addressees, Caller, Course, HeldShare, HoldBack, Named, Order, Pick, Picks, Plan, Refusal, Role,
-        Rollout, Shown, Staging, TokenHash, Watch, rollback,
+        Addressees, AfterRotation, Approval, Caller, Course, HeldShare, HoldBack, Named, Order, OrderKind,
+        Pick, Picks, Plan, Properties, Refusal, Role, Rollout, Shown, Staging, TokenHash, Turn, Watch,
+        rollback,
     },
     recovery::{Bookmark, notes_of_restore},
     reports::Heard,

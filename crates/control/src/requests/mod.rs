@@ -15,8 +15,8 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use driftnet_host::{config::Config, file_list::Lines, identity};
 use driftnet_node::{Ledgers, Radio, Retention, Status, Unconfirmed};
-use driftnet_release::{Allowance, BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, Version, role};
-use driftnet_shore::{BoatLog, FleetView, Order, Patience, Role, Token};
+use driftnet_release::{BoatId, Public, ReleaseId, SigningKey, TrackName, Trust, Version, role};
+use driftnet_shore::{BoatLog, FleetView, Order, OrderKind, Patience, Role, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -78,33 +78,13 @@ impl Request {
     pub fn role(&self) -> Option<Role> {
         match self {
             Self::About | Self::Status | Self::Records | Self::Outline | Self::History(_) => Some(Role::View),
-            Self::Submit | Self::Delta(_) | Self::Model(_) | Self::FileList(_) | Self::Doubt(_) => {
-                Some(Role::Publish)
-            }
-            // To pass a gate is to approve.
-            Self::Order(Order::Approve(..) | Order::Promote(_) | Order::PromoteAsShown(_)) => {
-                Some(Role::Approve)
-            }
-            Self::Order(Order::Air { allowance: Allowance::All, .. }) => Some(Role::Admin),
-            Self::Order(
-                Order::Stage(_)
-                | Order::Begin(..)
-                | Order::Pause(_)
-                | Order::Resume(_)
-                | Order::Abort(_)
-                | Order::Retry(..)
-                | Order::Hold { .. }
-                | Order::Air { .. }
-                | Order::Logs(_),
-            ) => Some(Role::Release),
+            Self::Order(order) => Some(order.properties().role),
+            Self::Submit => Some(OrderKind::Publish.properties().role),
+            Self::Amend => Some(OrderKind::Amend.properties().role),
+            Self::Delta(_) | Self::Model(_) | Self::FileList(_) | Self::Doubt(_) => Some(Role::Publish),
             // A boat's commands may print anything, so its log is more than a viewer should see.
             Self::BoatLogs(_) => Some(Role::Release),
-            Self::Order(
-                Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens | Order::Vouch,
-            ) => Some(Role::Admin),
-            Self::Order(Order::ResolveClone(_)) => Some(Role::Admin),
-            Self::Order(Order::Waive(..) | Order::RequireTwoPeople(_)) => Some(Role::Admin),
-            Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
+            Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,
         }

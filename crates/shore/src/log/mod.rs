@@ -4,6 +4,7 @@
 //! Several shores each keep one too, and [`shared`] is how they come to hold the same entries.
 
 mod entry;
+mod kinds;
 mod local;
 mod marks;
 mod note;

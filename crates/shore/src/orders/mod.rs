@@ -1,5 +1,6 @@
 //! What the operator can ask of shore, and why shore may refuse.
 //!
+//! - `kinds`: the table of what is true of each kind of order.
 //! - `plan`, `wishes`: stages and rollouts, and the boats that are pinned to them or excluded.
 //! - `named`: the settings that an order changes.
 //! - `addressees`, `roles`: the boats that an order is for, and what the holder of a token may order.
@@ -7,6 +8,7 @@
 
 mod addressees;
 mod checks;
+mod kinds;
 mod named;
 mod plan;
 mod refusal;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     addressees::Addressees,
     checks::rollback,
+    kinds::{AfterRotation, Approval, OrderKind, Properties, Turn},
     named::{Course, HeldShare, Named, Pick},
     plan::{HoldBack, Picks, Plan, Rollout, Staging, Watch},
     refusal::Refusal,
@@ -113,7 +116,7 @@ impl Order {
 
     /// Whether the order can only make the fleet safer, so that even a shore with no majority obeys it.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Abort(_) | Self::RevokeToken(_))
+        self.properties().turn == Turn::Never
     }
 }
 
