@@ -45,6 +45,17 @@ mod tests {
     }
 
     #[test]
+    fn a_command_of_0_4_0_meets_no_kind_that_it_lacks() {
+        let (mut fleet, alert) = (fleet(Unproven::Restored), Alert::PlanLost(Version(2)));
+        fleet.alerts.insert(1, alert.clone());
+        fleet.audit[1].action = AuditAction::Alerted(alert);
+        let mut fields = json!(fleet.clone().with_stand_ins());
+        assert_eq!(serde_json::from_value::<FleetView>(fields.clone()).unwrap().without_stand_ins(), fleet);
+        fields["displaced_since_0_4_0"].take();
+        assert!(!fields.to_string().contains("plan_lost"));
+    }
+
+    #[test]
     fn a_command_of_0_3_0_meets_no_kind_that_it_lacks_and_this_release_loses_none() {
         for (why, shown) in [
             (Unproven::Unanswered { answered: 1, needed: 3 }, "few_boats"),

@@ -58,6 +58,7 @@ pub fn version_of(entry: &Entry) -> Option<Version> {
             | BytesLost(it)
             | OlderInDoubt(it)
             | Stuck(it)
+            | PlanLost(it)
             | UnrecordedRollback(it)
             | CannotRecall(it) => Some(it),
             _ => None,
@@ -176,6 +177,12 @@ pub(super) fn remedy(alert: &Alert) -> &'static str {
         }
         Alert::CannotSave => "See to the disk of its data folder",
         Alert::Stuck(_) => "The audit log says why. Resume it, or begin it again with other picks",
+        Alert::PlanLost(_) => {
+            "Check its plan, and resume it. Each later stage then waits for `promote`, unless you give `rollout` another plan"
+        }
+        Alert::AirOrderLost => {
+            "Give `driftnet deliveries` the order that you want. If the other is not yours, rotate the rollout key"
+        }
         Alert::HearsNoBoat => "See to shore's radio. If that works, find out whether the boats still run",
         Alert::UnrecordedRollback(_) => {
             "If one of yours gave it, roll it back here too. If not, rotate the rollout key"
@@ -213,6 +220,14 @@ pub(super) fn trouble(alert: &Alert) -> String {
         Alert::CannotSave => "shore cannot save in its data folder".into(),
         Alert::Stuck(version) => {
             format!("shore has paused the rollout of version {version}, since it cannot go on")
+        }
+        Alert::PlanLost(version) => {
+            format!(
+                "shore may have lost the plan of version {version}, so it has paused and gated its rollout"
+            )
+        }
+        Alert::AirOrderLost => {
+            "shore's last order about deliveries may have been replaced by one that its log lacks".into()
         }
         Alert::HearsNoBoat => "shore has heard no boat for 15 minutes, so it can judge no version".into(),
         Alert::UnrecordedRollback(version) => {

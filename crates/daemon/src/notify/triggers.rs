@@ -290,6 +290,8 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::CannotSave
             | Alert::TokensSuspended
             | Alert::Stuck(_)
+            | Alert::PlanLost(_)
+            | Alert::AirOrderLost
             | Alert::UnknownBoats
             | Alert::Split
             | Alert::MaySwitchFails
@@ -402,6 +404,7 @@ mod tests {
             needs_two_people: false,
             unapproved: Vec::new(),
             displaced: Vec::new(),
+            displaced_since_0_4_0: Vec::new(),
         }
     }
 

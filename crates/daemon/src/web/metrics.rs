@@ -196,6 +196,8 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("cannot_save", count(|alert| *alert == Alert::CannotSave)),
         ("tokens_suspended", count(|alert| *alert == Alert::TokensSuspended)),
         ("stuck", count(|alert| matches!(alert, Alert::Stuck(_)))),
+        ("plan_lost", count(|alert| matches!(alert, Alert::PlanLost(_)))),
+        ("air_order_lost", count(|alert| *alert == Alert::AirOrderLost)),
         ("unrecorded_rollback", count(|alert| matches!(alert, Alert::UnrecordedRollback(_)))),
         ("hears_no_boat", count(|alert| *alert == Alert::HearsNoBoat)),
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),

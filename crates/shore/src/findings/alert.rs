@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
-/// New kinds go at the end.
+/// New kinds go at the end, and need words for the last release in `log/stand_ins.rs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Alert {
@@ -47,6 +47,10 @@ pub enum Alert {
     Split,
     /// A boat cannot switch to a staged version, since its `may_switch` command keeps failing.
     MaySwitchFails,
+    /// Shore was restored, and may lack the orders behind this version's stages. It has paused and gated the rollout.
+    PlanLost(Version),
+    /// The last order about the air in shore's log has time left, and the fleet follows another or may do so.
+    AirOrderLost,
 }
 
 impl Alert {
@@ -61,6 +65,7 @@ impl Alert {
                 | BytesLost(_)
                 | OlderInDoubt(_)
                 | Stuck(_)
+                | PlanLost(_)
                 | HearsNoBoat
                 | MaySwitchFails
                 | CannotRecall(_)

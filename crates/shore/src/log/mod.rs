@@ -11,6 +11,7 @@ mod note;
 pub(crate) mod seal;
 pub(crate) mod shared;
 mod sharing;
+mod stand_ins;
 mod state;
 mod term;
 mod volumes;
@@ -25,8 +26,8 @@ pub use self::{
 };
 pub(crate) use self::{
     local::LocalLog,
-    note::stand_in,
     sharing::{EntryId, Sharing},
+    stand_ins::{stand_in, stand_in_for_0_4_0},
     state::State,
     term::{Position, Term},
     volumes::Volumes,

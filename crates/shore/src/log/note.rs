@@ -1,7 +1,7 @@
 //! How an entry is stored: as one JSON object, which the disk calls a note.
 //!
 //! Kinds and fields go by name, so the format grows without a migration:
-//! - Add a kind anywhere, and give it a [`stand_in`] until the next release, for the shores that are not yet upgraded.
+//! - Add a kind anywhere, and give it a [stand-in](super::stand_ins) until the next release, for the shores that are not yet upgraded.
 //! - Give a new field `#[serde(default)]`. A field that is not known is ignored.
 //! - Never rename a kind or a field, or change what it means.
 //! - Raise [`FORMAT`] only for a change that an older program would misread.
@@ -14,8 +14,7 @@ use driftnet_migrate::{v1, v3};
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditAction, Author, Basis, Entry, Sharing, Term};
-use crate::findings::Alert;
+use super::{AuditAction, Basis, Entry, Sharing, Term, stand_in, stand_in_for_0_4_0};
 
 const FORMAT: u32 = 3;
 
@@ -27,6 +26,8 @@ struct Note<'a> {
     basis: &'a Basis,
     #[serde(skip_serializing_if = "Option::is_none")]
     later_action: Option<AuditAction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    action_since_0_4_0: Option<AuditAction>,
 }
 
 #[derive(Deserialize)]
@@ -35,6 +36,8 @@ struct Hidden {
     basis: Basis,
     /// Replaces `action`, which is then a stand-in.
     later_action: Option<AuditAction>,
+    /// Replaces both.
+    action_since_0_4_0: Option<AuditAction>,
 }
 
 /// The fields that every format keeps, so that an entry which cannot be read still has its place in the log.
@@ -59,8 +62,11 @@ struct Placing {
 impl Entry {
     pub(crate) fn to_note(&self) -> Bytes {
         let mut entry = self.clone();
-        let later_action = stand_in(&self.action).map(|it| std::mem::replace(&mut entry.action, it));
-        let note = Note { format: FORMAT, entry: &entry, basis: &self.basis, later_action };
+        let action_since_0_4_0 =
+            stand_in_for_0_4_0(&self.action).map(|it| std::mem::replace(&mut entry.action, it));
+        let later_action = stand_in(&entry.action).map(|it| std::mem::replace(&mut entry.action, it));
+        let note =
+            Note { format: FORMAT, entry: &entry, basis: &self.basis, later_action, action_since_0_4_0 };
         serde_json::to_vec(&note).expect("an entry is plain data").into()
     }
 
@@ -72,34 +78,6 @@ impl Entry {
     }
 }
 
-/// What a shore or a command of 0.3.0 reads in place of a kind that it lacks. It shows the words, and changes no state.
-pub(crate) fn stand_in(action: &AuditAction) -> Option<AuditAction> {
-    let what = match action {
-        AuditAction::Alerted(Alert::Split) => "alert: some boats follow other amendments",
-        AuditAction::Cleared(Alert::Split) => "alert over: some boats follow other amendments",
-        AuditAction::OrderedAir(_) => "gave an order about deliveries",
-        AuditAction::Alerted(Alert::MaySwitchFails) => "alert: `may_switch` keeps failing on some boats",
-        AuditAction::Cleared(Alert::MaySwitchFails) => "alert over: `may_switch` keeps failing on some boats",
-        AuditAction::TwoPeople { is_required: true } => {
-            "from now on, a second person must approve each version"
-        }
-        AuditAction::TwoPeople { is_required: false } => "versions need no approval any more",
-        AuditAction::TokenMade { name, role, hash } => {
-            return Some(AuditAction::TokenMade {
-                name: name.clone(),
-                role: role.stand_in()?,
-                hash: hash.clone(),
-            });
-        }
-        // That is what such a shore takes the signed record for.
-        AuditAction::Waived { boats, by } => {
-            return Some(AuditAction::Retried { boats: boats.len() as u32, by: *by });
-        }
-        _ => return None,
-    };
-    Some(AuditAction::Declared { what: what.into(), by: Author::Shore })
-}
-
 fn read(json: &[u8]) -> Entry {
     let Ok(envelope) = serde_json::from_slice::<Envelope>(json) else {
         return Entry::new(0, Version::FACTORY, unreadable(json, "it is in no format that Driftnet has had"));
@@ -108,9 +86,13 @@ fn read(json: &[u8]) -> Entry {
         Err(format!("a later release wrote it, in format {}", envelope.format))
     } else {
         serde_json::from_slice(json)
-            .and_then(|Hidden { basis, later_action }| {
+            .and_then(|Hidden { basis, later_action, action_since_0_4_0 }| {
                 let entry: Entry = serde_json::from_slice(json)?;
-                Ok(Entry { basis, action: later_action.unwrap_or(entry.action), ..entry })
+                Ok(Entry {
+                    basis,
+                    action: action_since_0_4_0.or(later_action).unwrap_or(entry.action),
+                    ..entry
+                })
             })
             .map_err(|error| error.to_string())
     };
@@ -129,6 +111,16 @@ fn unreadable(note: &[u8], why: &str) -> AuditAction {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::findings::Alert;
+
+    #[test]
+    fn a_shore_on_0_4_0_meets_no_kind_that_it_lacks() {
+        let action = AuditAction::Alerted(Alert::PlanLost(Version(2)));
+        let note = Entry::new(0, Version::FACTORY, action.clone()).to_note();
+        let fields: serde_json::Value = serde_json::from_slice(&note).unwrap();
+        assert!(fields["action"]["declared"].is_object() && fields["later_action"].is_null());
+        assert_eq!(Entry::from_note(&note).action, action);
+    }
 
     #[test]
     fn a_shore_on_0_3_0_meets_no_kind_that_it_lacks() {

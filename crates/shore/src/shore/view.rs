@@ -111,6 +111,7 @@ impl Shore {
             needs_two_people: cx.state.approvals.are_required,
             unapproved: approval::awaited(track),
             displaced: Vec::new(),
+            displaced_since_0_4_0: Vec::new(),
         }
     }
 

@@ -71,6 +71,8 @@ pub struct FleetView {
     /// Empty, except on the way to a command. See [`Self::with_stand_ins`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub displaced: Vec<Displaced>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub displaced_since_0_4_0: Vec<Displaced>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
