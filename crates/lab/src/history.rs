@@ -210,6 +210,10 @@ pub enum Happening {
     HeardRollback {
         version: Version,
     },
+    HeardPause {
+        version: Version,
+        is_paused: bool,
+    },
     HeardHold {
         seconds: u32,
     },
@@ -380,6 +384,7 @@ impl Happening {
             | Self::Waive { version }
             | Self::SaidYes { version }
             | Self::HeardRollback { version }
+            | Self::HeardPause { version, .. }
             | Self::Delivered { version }
             | Self::Activated { version }
             | Self::LoadFailed { version }

@@ -36,6 +36,7 @@ fn node_happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::HeardStage { version, percent, .. } => Happening::HeardStage { version: version.0, percent },
         Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
         Event::HeardAmendment { number } => Happening::HeardAmendment { number },
+        Event::HeardPause { version, is_paused } => Happening::HeardPause { version: version.0, is_paused },
         Event::HeardHold { seconds } => Happening::HeardHold { seconds },
         Event::Deliveries { allowance, seconds } => Happening::Deliveries { allowance, seconds },
         Event::HeardLogRequest => Happening::HeardLogRequest,

@@ -52,7 +52,7 @@ pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use instructions::AirOrderStatus;
 pub use journal::HostClocks;
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};
-pub use node::{Node, RadioSetup, RadioStatus, ReleaseStatus, Settings, Status};
+pub use node::{Node, PauseStatus, RadioSetup, RadioStatus, ReleaseStatus, Settings, Status};
 pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket, Unconfirmed};
 pub use reports::HEARTBEAT;
 pub use retention::Retention;

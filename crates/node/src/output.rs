@@ -273,6 +273,11 @@ pub enum Event {
     HeardHold {
         seconds: u32,
     },
+    /// The operator has paused the version's rollout, or resumed it.
+    HeardPause {
+        version: Version,
+        is_paused: bool,
+    },
     /// An order about the air binds the station from now on, for so many seconds. `Usual` says that none does any more.
     Deliveries {
         allowance: Allowance,

@@ -81,3 +81,15 @@ pub(crate) const ORDER_IS_NEWS: Duration = seconds(60);
 pub(crate) const LONGEST_ORDER_SILENCE: Duration = seconds(300);
 /// The first such silence after a new order. A boat that misses a pause suspects a liar after about a minute.
 pub(crate) const FIRST_ORDER_SILENCE: Duration = seconds(10);
+
+// The pause of a rollout.
+
+/// A pause that a rotation has voided still stops a boat for this long, so that shore's new signature comes first.
+pub(crate) const VOIDED_PAUSE_LINGERS: Duration = seconds(60);
+/// No share of the air limits a burst, so a station sends those of pauses at least this far apart.
+pub(crate) const PAUSE_BURST_GAP: Duration = seconds(10);
+/// Neighbours whose records differ bring the telling of a pause forward at most this often.
+pub(crate) const PAUSE_REMINDER_GAP: Duration = seconds(8);
+/// A boat repeats its receipt after this long, and then after twice as long each time, up to the second figure.
+pub(crate) const MIN_RECEIPT_RETRY: Duration = seconds(30);
+pub(crate) const MAX_RECEIPT_RETRY: Duration = seconds(900);

@@ -84,6 +84,8 @@ pub(crate) mod kind {
     pub const CROSSING: u8 = 71;
     pub const SPLIT_REPORT: u8 = 72;
     pub const AIR_ORDER: u8 = 80;
+    pub const PAUSE: u8 = 90;
+    pub const PAUSE_RECEIPT: u8 = 91;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

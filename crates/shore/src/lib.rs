@@ -52,6 +52,7 @@ mod keys;
 mod lists;
 mod log;
 mod orders;
+mod pauses;
 mod proof;
 mod recovery;
 mod reports;
@@ -88,7 +89,7 @@ pub use self::{
     station::Station,
     timers::WITNESS_TIMEOUT,
     view::{
-        AirOrderView, BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, ShoreView,
-        TrialView, Unapproved,
+        AirOrderView, BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, PauseView,
+        ShoreView, TrialView, Unapproved,
     },
 };

@@ -36,6 +36,9 @@ pub struct ServiceRecord {
     pub hold: Option<Bytes>,
     /// The operator's latest order about the air, in the node's own format.
     pub air_order: Option<Bytes>,
+    /// The signed pauses and resumes of rollouts. They follow the other fields, if there are any.
+    #[serde(skip)]
+    pub pauses: Vec<Bytes>,
 }
 
 /// What a boat has done on one track.
@@ -50,7 +53,8 @@ pub struct Service {
 
 impl ServiceRecord {
     pub fn new(fleet: FleetId, owner: Identity) -> Self {
-        Self { fleet: fleet.0, owner, serial: 0, tracks: BTreeMap::new(), hold: None, air_order: None }
+        let (tracks, hold, air_order, pauses) = Default::default();
+        Self { fleet: fleet.0, owner, serial: 0, tracks, hold, air_order, pauses }
     }
 
     pub fn has_the_owner_of(&self, other: &Self) -> bool {
@@ -59,13 +63,19 @@ impl ServiceRecord {
     }
 
     pub fn encode(&self) -> Bytes {
-        let body = postcard::to_stdvec(self).expect("a Vec always has room");
+        let body = match self.pauses.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.pauses)),
+        };
+        let body = body.expect("a Vec always has room");
         [&body[..], &Hash::of(&body).0].concat().into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| Hash::of(body).0 == **hash)?;
-        postcard::from_bytes(body).ok()
+        let (record, rest) = postcard::take_from_bytes(body).ok()?;
+        let pauses = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { pauses, ..record })
     }
 
     fn take_duties_of(&mut self, foreign: &Self) {

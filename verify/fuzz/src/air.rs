@@ -21,7 +21,7 @@ use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, 
 
 use crate::{
     FLEET, boat_key, joined, parts,
-    statements::{air_order, checkpoint, echo, missing_list, question, report, signed, unsigned},
+    statements::{air_order, checkpoint, echo, missing_list, pause, question, report, signed, unsigned},
     station::{LICENCE, MOVING, Station},
 };
 
@@ -69,6 +69,7 @@ fn with_signatures(mut message: Message) -> Message {
             *statement = signed(statement)
         }
         Message::Checkpoint(statement) => *statement = signed(statement),
+        Message::Pause(bytes) => *bytes = signed(bytes),
         Message::AirOrder(passed) => passed.signed = signed(&passed.signed),
         Message::RollCall(call) => call.echoes.iter_mut().for_each(|echo| *echo = signed(echo)),
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
@@ -134,6 +135,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Checkpoint(unsigned(&checkpoint())),
         Message::RollCall(RollCall { challenge: 1, wanted: 3, round: 1, hops: 1, echoes: vec![unsigned(&echo())] }),
         Message::AirOrder(driftnet_node::wire::PassedOrder { signed: unsigned(&air_order()), lease_s: 600 }),
+        Message::Pause(unsigned(&pause())),
         Message::Challenge(1),
         Message::Testimony(unsigned(
             &Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }

@@ -13,7 +13,7 @@ use driftnet_shore::backhaul::{Input, LogReply, Message, Output};
 
 use crate::{
     FLEET, SECOND, joined, parts,
-    statements::{air_order, checkpoint, echo},
+    statements::{air_order, checkpoint, echo, pause},
     station::{MOVING, Station},
 };
 
@@ -83,6 +83,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (22u8, true),
         (23u8, 1u8, BoatId(1), 9u64),
         (24u8, PassedOrder { signed: air_order(), lease_s: 600 }),
+        (25u8, &pause()[..]),
     ];
     let runs = [vec![23, 2, 1], crate::history::runs()].concat();
     let messages = Vec::from_iter(greeting.chain(others).chain([runs]));

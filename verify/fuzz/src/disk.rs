@@ -7,7 +7,7 @@ use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Direct, Hash, Version};
 use driftnet_store::{Identity, Job, Past, RECORDS, RealDisk, Remembered, SERVICE_RECORD, ServiceRecord, Store, version_folder};
 
-use crate::{FLEET, SECOND, joined, parts, statements::{air_order, checkpoint, journal_pages, signed, unsigned}, station::Station};
+use crate::{FLEET, SECOND, joined, parts, statements::{air_order, checkpoint, journal_pages, pause, signed, unsigned}, station::Station};
 
 const FILES: [&str; 4] = ["records.b", "charter.a", "factory.index", "factory.parity"];
 const BOAT: Identity = Identity { boat: BoatId(1), key: None };
@@ -65,6 +65,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let log = joined([record.clone(), mark, note, health].into_iter().chain(later_marks));
     let mut service = ServiceRecord::new(FLEET.trust.fleet(), BOAT);
     service.tracks.entry(Default::default()).or_default().has_run = true;
+    service.pauses = vec![pause()];
     service.air_order = Some(postcard::to_stdvec(&(air_order(), 60u32)).unwrap().into());
     let service = service.encode();
     let journal = postcard::to_stdvec(&(BOAT.boat, 0u64, 0u64, journal_pages())).unwrap();

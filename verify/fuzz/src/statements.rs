@@ -44,6 +44,8 @@ pub fn run(input: &[u8]) {
     let _ = Question::verify(&statement, ledger.trust());
     let _ = Checkpoint::verify(&statement, ledger.trust());
     let _ = AirOrder::verify(&statement, ledger.trust());
+    let _ = PauseOrder::verify(&statement, ledger.trust());
+    let _ = PauseReceipt::verify(&statement, &roster(), ledger.trust());
     let _ = Echo::verify(&statement, ledger.trust());
     let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
     let _ = crosses_by(&statement);
@@ -133,6 +135,11 @@ pub(crate) fn checkpoint() -> Bytes {
     Checkpoint { number: 1, last_entry, ..Checkpoint::default() }.sign(&FLEET.rollout_key, &FLEET.trust)
 }
 
+pub(crate) fn pause() -> Bytes {
+    let order = PauseOrder { track: TrackName::DEFAULT, release: SECOND.release.id(), number: 1, stops: Stops::All };
+    order.sign(&FLEET.rollout_key, &FLEET.trust)
+}
+
 pub(crate) fn air_order() -> Bytes {
     AirOrder { number: 1, allowance: Allowance::Capped(30), left_s: 60 }.sign(&FLEET.rollout_key, &FLEET.trust)
 }
@@ -178,6 +185,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         journal_piece(),
         checkpoint(),
         air_order(),
+        pause(),
         echo(),
         LICENCE.clone(),
         trust.bytes().clone(),

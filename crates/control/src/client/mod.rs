@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
 use driftnet_host::{Unfinished, config::Config, file_list::Lines, sockets::Sockets};
 use driftnet_node::{Ledger, Ledgers, Unconfirmed};
 use driftnet_release::{BoatId, TrackName, Version};
@@ -148,10 +149,21 @@ impl Client {
     /// Whether a boat says in time that it holds a checkpoint of the last order. Several shores have their shared log instead.
     pub fn is_soon_witnessed(&self) -> bool {
         let is_witnessed = |it: &FleetView| !it.no_boat_knows_last_order || !it.shores.is_empty();
-        let is_alone = |it: &StationStatus| {
-            it.status.neighbours == 0 && it.fleet.iter().all(|it| it.gateways.is_empty())
-        };
         self.soon_shows(|it| it.fleet.as_ref().is_none_or(is_witnessed), is_alone)
+    }
+
+    /// Gives the staged boats a moment to confirm a pause.
+    pub fn await_pause_receipts(&self, version: Version) {
+        let is_confirmed = |it: &FleetView| it.pause_of(version).is_none_or(|it| it.unconfirmed.is_empty());
+        self.soon_shows(|it| it.fleet.as_ref().is_none_or(is_confirmed), is_alone);
+    }
+
+    /// Returns once the station has saved them.
+    pub fn hand_in_pauses(&self, signed: Vec<Bytes>) -> Result<()> {
+        self.ask(Request::Pauses(signed))?;
+        let is_saved = self.soon_shows(|it| it.status.pauses.iter().all(|it| it.is_saved), |_| false);
+        anyhow::ensure!(is_saved, "it obeys them, but has not saved them");
+        Ok(())
     }
 
     fn soon_shows(
@@ -365,4 +377,8 @@ impl Connection<'_> {
         let _ = stream.shutdown(Shutdown::Write);
         wire::receive_reply(&mut stream, download).map_err(|error| sent.err().map_or(error, Into::into))
     }
+}
+
+fn is_alone(station: &StationStatus) -> bool {
+    station.status.neighbours == 0 && station.fleet.iter().all(|it| it.gateways.is_empty())
 }

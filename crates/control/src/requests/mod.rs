@@ -71,6 +71,8 @@ pub enum Request {
     /// The last log that each of these boats has sent to shore.
     BoatLogs(BTreeSet<BoatId>),
     History(history::Question),
+    /// Signed pauses and resumes, which came with an export.
+    Pauses(Vec<Bytes>),
 }
 
 impl Request {
@@ -79,7 +81,7 @@ impl Request {
         match self {
             Self::About | Self::Status | Self::Records | Self::Outline | Self::History(_) => Some(Role::View),
             Self::Order(order) => Some(order.properties().role),
-            Self::Submit => Some(OrderKind::Publish.properties().role),
+            Self::Submit | Self::Pauses(_) => Some(OrderKind::Publish.properties().role),
             Self::Amend => Some(OrderKind::Amend.properties().role),
             Self::Delta(_) | Self::Model(_) | Self::FileList(_) | Self::Doubt(_) => Some(Role::Publish),
             // A boat's commands may print anything, so its log is more than a viewer should see.

@@ -29,7 +29,7 @@ pub struct Overview<'a> {
     pub shores: Vec<String>,
     /// A line for each radio, if any boat has several.
     pub radios: Vec<String>,
-    /// Sentences on shore's order about the air, its holds, the logs that it awaits, and what waits for a safe moment or approval.
+    /// Sentences on shore's order about the air, its holds and pauses, the logs that it awaits, and what waits for a safe moment or approval.
     pub instructions: Vec<String>,
     /// The newest rollback, until the fleet is sent on to a newer version.
     pub recall: Option<Recall>,
@@ -118,6 +118,7 @@ impl<'a> Overview<'a> {
             radios: super::radios::lines_of_fleet(fleet),
             instructions: [
                 super::instructions::lines(fleet),
+                super::pause::lines(fleet),
                 super::moment::lines(fleet),
                 super::approval::lines(fleet),
             ]

@@ -396,6 +396,7 @@ mod tests {
             delivery: None,
             radios_as_one: None,
             air_order: None,
+            pauses: Vec::new(),
             boats,
             history: Default::default(),
             unlogged_rollbacks: Vec::new(),

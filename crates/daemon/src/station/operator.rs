@@ -83,6 +83,10 @@ impl Operator {
                 node.doubt(track, version);
                 return answer.send(Reply::Done);
             }
+            VerifiedRequest::Pauses(signed) => {
+                signed.iter().for_each(|it| node.take_pause(it));
+                return answer.send(Reply::Done);
+            }
             VerifiedRequest::FileList(lines) => {
                 return answer.send(Reply::FileList(node.merge_file_list(track, lines)));
             }

@@ -25,7 +25,7 @@ use driftnet_release::{RecordId, Release, Trust, Version, join};
 use serde_json::json;
 
 use super::{
-    ClientArgs, Format,
+    ClientArgs, Format, carried_pauses,
     contents::Contents,
     preload::preload,
     terminal::{bar, busy},
@@ -77,7 +77,7 @@ impl Import {
         let (trust, from_the_root) = (before.trust().clone(), roots_records(&before));
         let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
         let known: Vec<_> = before.releases().cloned().collect();
-        let file = rereadable(&self.file)?;
+        let (file, pauses) = (rereadable(&self.file)?, carried_pauses::read(&self.file)?);
         // This also reads all of the file, so that a damaged one has no effect at all.
         let Inspected { ledgers: after, published, has_deltas, is_from_a_station } =
             busy("Verifying", || open(rewound(&file)?, Some(&before))?.inspect(Some(before)))?;
@@ -114,6 +114,8 @@ impl Import {
             return Ok(Some(Contents::new(&before, &after, needs_two_people)));
         }
         let staged = if rotates { station.every_status()? } else { Vec::new() };
+        // A pause must be there before the stage that it stops, but may be signed by a key that the file brings.
+        carried_pauses::hand_in(&pauses, &station);
         let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);
         let synced = if roots_records(&after) == from_the_root {
             station.submit(bundle)
@@ -122,6 +124,9 @@ impl Import {
         };
         if synced.as_ref().is_err_and(|error| !Client::is_unsynced(error)) {
             return synced.map(|()| None);
+        }
+        if rotates {
+            carried_pauses::hand_in(&pauses, &station);
         }
         if let Some(release) =
             published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))

@@ -8,7 +8,7 @@ use driftnet_control::{operations::export::ExportContents, status::words::versio
 use driftnet_host::{files, warn};
 use serde_json::json;
 
-use super::{ClientArgs, Format, carry::numbers, terminal::busy};
+use super::{ClientArgs, Format, carried_pauses, carry::numbers, terminal::busy};
 
 #[derive(Args)]
 pub struct Export {
@@ -41,6 +41,7 @@ impl Export {
             busy("Exporting", || contents.write(&station, &mut file))
         })
         .map_err(files::in_last_step)?;
+        carried_pauses::write(&self.file, &station)?;
 
         let [held, lacking] = [&contents.held, &contents.lacking].map(Vec::from_iter);
         if !lacking.is_empty() {

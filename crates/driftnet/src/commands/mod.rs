@@ -6,6 +6,7 @@ mod approve;
 mod backup;
 mod base;
 mod boat_list;
+mod carried_pauses;
 mod carry;
 mod certify;
 mod client_args;

@@ -7,7 +7,7 @@ use clap::{Args, ValueEnum};
 use driftnet_control::{
     Client,
     operations::options::PlanArgs,
-    status::{held_back, words::list},
+    status::{held_back, pause, words::list},
 };
 use driftnet_host::{Unfinished, quantities::duration, warn};
 use driftnet_release::{Version, verdict::cohort_size};
@@ -68,17 +68,28 @@ impl Rollout {
         let aborts = matches!(self.action, Some(Action::Abort));
         let pauses = matches!(self.action, Some(Action::Pause));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_ORDER_TIMEOUT)));
-        let (fleet, synced, text) = self.order(&shore, version)?;
+        let (mut fleet, synced, mut text) = self.order(&shore, version)?;
         if aborts {
             warn_unless_shared(&shore, &synced);
         } else if pauses {
             warn_unless_witnessed(&shore);
+            shore.await_pause_receipts(version);
+            // The pause is in force, so an older picture of the boats is better than an error.
+            fleet.pauses = shore.status().ok().and_then(|it| it.fleet).map_or(fleet.pauses, |it| it.pauses);
+            fleet
+                .pause_of(version)
+                .into_iter()
+                .flat_map(pause::sentences)
+                .for_each(|it| text += &format!("\n{it}"));
         }
         if waits && synced.is_ok() {
             return wait(&shore, version, Some(&fleet), timeout, format)
                 .context(Unfinished("shore has taken the order, but the waiting has failed".into()));
         }
-        synced.and(format.tell(json!({ "version": version, "rollout": fleet.rollout }), text))?;
+        synced.and(format.tell(
+            json!({ "version": version, "rollout": fleet.rollout, "pause": fleet.pause_of(version) }),
+            text,
+        ))?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -107,7 +118,8 @@ impl Rollout {
             }
             false => (outcome, String::new()),
         };
-        let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));
+        let taken_in = matches!(self.action, Some(Action::Promote))
+            .then(|| taken_in(&fleet, version) + &pause::freed(&fleet, version));
         Ok((
             fleet,
             synced,

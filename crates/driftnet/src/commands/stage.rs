@@ -8,7 +8,7 @@ use driftnet_control::{
     Client, Unanswered,
     bundle::BundleWriter,
     operations::{options::StagingArgs, rollback::unless_shared},
-    status::words,
+    status::{pause, words},
 };
 use driftnet_host::{identity, keys::Key, warn};
 use driftnet_node::Ledger;
@@ -44,7 +44,7 @@ impl Stage {
         let Staging { version, percent, watch, .. } = staging;
         let watch = fleet.trial_of(version).map_or(&watch, |trial| &trial.watch);
         warn_of_weak_evidence(&fleet, shore.track(), version, percent, watch);
-        let taken_in = taken_in(&fleet, version);
+        let taken_in = taken_in(&fleet, version) + &pause::freed(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
         let included =

@@ -25,6 +25,7 @@ mod a_hold_delays_activation;
 mod a_hook_that_cannot_run_blames_no_version;
 mod a_late_second_place_undoes_no_order;
 mod a_local_user_holds_nothing_up;
+mod a_pause_travels_by_hand;
 mod a_pipeline_can_release;
 mod a_radio_works_or_doctor_says_why;
 mod a_replay_diverts_no_frames;

@@ -43,6 +43,7 @@ mod shore_says_when_bytes_are_lost;
 mod shore_signs_only_what_it_should;
 mod shore_signs_voided_stages_again;
 mod shore_stays_bounded;
+mod shore_tells_the_boats_of_a_pause;
 mod shore_waits_for_a_second_person;
 mod simulated_disk_and_math_are_faithful;
 mod store_survives_a_fault_at_every_step;

@@ -43,6 +43,8 @@ pub(crate) struct Installed {
     runs_from_memory: bool,
     /// The version that a hold is keeping the boat on.
     pub held_on: Option<Version>,
+    /// The releases that the operator's pause keeps the boat from.
+    pub paused: Vec<Release>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
     kept: usize,
     /// At shore, the further places for the versions that are current for some labels.
@@ -314,7 +316,9 @@ impl Installed {
         let allowed = move || {
             let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
             let wanted = newer.filter(|release| !self.is_given_up(release) && !self.is_set_aside(release));
-            wanted.filter(move |release| self.may_move_to(ledger, release, boat))
+            wanted.filter(move |release| {
+                self.may_move_to(ledger, release, boat) && !self.paused.contains(release)
+            })
         };
         let must_return = self.held_on > floor && allowed().any(|release| self.is_held_on(release));
         allowed().filter(move |release| !must_return || self.is_held_on(release))

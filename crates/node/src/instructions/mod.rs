@@ -4,12 +4,15 @@
 //! - `boats_hold`: the part of that which covers every track, even one that is added later.
 //! - `log`: sending the end of its log.
 //!
-//! An order about the air is for the whole fleet, and travels by itself: see `air_order` and `telling`.
+//! An order about the air is for the whole fleet, and travels by itself: see `air_order` and `telling`. So does the
+//! pause of a rollout: see `pauses` and `receipts`.
 
 mod air_order;
 mod boats_hold;
 mod hold;
 mod log;
+mod pauses;
+mod receipts;
 mod telling;
 
 use driftnet_base::{Time, backoff};
@@ -21,6 +24,8 @@ pub(crate) use self::{
     boats_hold::BoatsHold,
     hold::ShoreHold,
     log::LogSender,
+    pauses::{Pauses, is_topical, release_of},
+    receipts::Receipts,
     telling::Telling,
 };
 use crate::timers;

@@ -8,6 +8,7 @@ mod handover;
 mod journal;
 mod leftovers;
 mod other_traffic;
+mod pauses;
 mod radios;
 mod records;
 mod saving;
@@ -28,6 +29,7 @@ use driftnet_release::{BoatId, FrameKey, Part, Record, Release, Secret, TrackNam
 use driftnet_store::{Contents, Done, JobError};
 
 pub use self::{
+    pauses::PauseStatus,
     radios::RadioSetup,
     status::{RadioStatus, ReleaseStatus, Status},
 };
@@ -104,6 +106,7 @@ pub struct Node {
     unopened_journal: Option<Unopened>,
     hold: BoatsHold,
     air_orders: air_order::AirOrders,
+    pauses: pauses::PauseOrders,
     service: Option<ServiceKeeper>,
     /// A random number that tells this start from every other.
     boot: u32,
@@ -170,6 +173,7 @@ impl Node {
                 .then(|| Unopened { saved: contents.journal.clone(), seed: settings.seed }),
             hold: BoatsHold::default(),
             air_orders: air_order::AirOrders::new(&interfaces, ledgers.trust(), settings.seed),
+            pauses: pauses::PauseOrders::new(&interfaces, ledgers.trust(), settings.seed),
             service: ServiceKeeper::new(now, &contents),
             boot,
             saves: Saves::default(),
@@ -229,6 +233,9 @@ impl Node {
         }
         if now >= self.air_orders.deadline() {
             self.poll_air_order();
+        }
+        if now >= self.pauses.deadline() {
+            self.poll_pauses();
         }
         self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.cx, &mut self.interfaces));
         if now >= self.review_at {
@@ -383,6 +390,7 @@ impl Node {
             .min(self.router.deadline())
             .min(self.checkpoints.deadline())
             .min(self.air_orders.deadline())
+            .min(self.pauses.deadline())
             .max(self.cx.now)
     }
 
@@ -417,6 +425,7 @@ impl Node {
         self.gossip.try_to_wake(&self.cx, &self.interfaces, &self.ledgers);
         self.share_hold();
         self.review_air_order();
+        self.review_pauses();
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;
@@ -452,6 +461,7 @@ impl Node {
         }
         self.review_reports();
         self.report_split();
+        self.send_pause_receipts();
         self.log_sender.review(&self.cx, self.interfaces.homeward(), &mut self.out, &self.router);
     }
 }

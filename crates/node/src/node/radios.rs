@@ -97,6 +97,7 @@ impl Node {
     fn handle_message(&mut self, place: usize, from: BoatId, proven: Proven, message: &Message) {
         self.tracks.iter_mut().for_each(Track::note_company);
         self.overhear_for_checkpoints(place, from, message);
+        self.overhear_for_pauses(place, from, message);
         let Self { cx, interfaces, out, ledgers, .. } = self;
         match message {
             _ if !cx.prover.heeds(cx.now, interfaces[place].number, proven, message) => {}

@@ -20,6 +20,8 @@ pub(super) struct ServiceKeeper {
     awaits_more_than: Option<u64>,
     /// The boat began with no record of its own, so another's in a second place that answers late still gives it duties.
     takes_duties: bool,
+    /// The serial number of the first record that had the present pauses.
+    pauses_since: u64,
 }
 
 impl ServiceKeeper {
@@ -31,6 +33,7 @@ impl ServiceKeeper {
             bytes: settled.record.encode(),
             saved: Some(settled.record.serial),
             saving: None,
+            pauses_since: settled.record.serial,
             retry_at: now,
             may_be_copied: settled.was_found,
             takes_duties: contents.second_is_unread && !settled.was_found,
@@ -66,6 +69,16 @@ impl Node {
         saved.for_each(|saved| self.hold.recall(self.cx.now, self.ledgers.trust(), saved));
         let saved = self.service.as_ref().and_then(|keeper| keeper.record.air_order.as_ref());
         self.air_orders.recall(self.cx.now, self.ledgers.trust(), saved);
+        self.recall_pauses(
+            &self.service.as_ref().map(|keeper| keeper.record.pauses.clone()).unwrap_or_default(),
+        );
+    }
+
+    /// Whether the data folder has every pause and resume that the boat holds. Shore has its log for that.
+    pub(super) fn has_saved_pauses(&self) -> bool {
+        let is_saved =
+            |it: &ServiceKeeper| !self.pauses.held.has_unsaved() && it.saved >= Some(it.pauses_since);
+        self.service.as_ref().is_none_or(is_saved)
     }
 
     /// Takes a copy from the second place. If that was too slow at the start, it may have the later record.
@@ -87,6 +100,7 @@ impl Node {
         if keeper.awaits_more_than.take().is_some_and(|serial| copy.serial > serial) {
             copy.hold.iter().for_each(|saved| self.hold.recall(self.cx.now, self.ledgers.trust(), saved));
             self.air_orders.recall(self.cx.now, self.ledgers.trust(), copy.air_order.as_ref());
+            self.recall_pauses(&copy.pauses);
             self.with_each_track(|track, shared| {
                 copy.tracks.get(&track.name).into_iter().for_each(|it| track.recall_service(shared, it))
             });
@@ -108,6 +122,10 @@ impl Node {
         }
         if let Some(order) = self.air_orders.latest.take_unsaved(now) {
             (keeper.record.air_order, has_changed) = (Some(order), true);
+        }
+        if let Some(pauses) = self.pauses.held.take_unsaved().filter(|it| *it != keeper.record.pauses) {
+            (keeper.record.pauses, has_changed) = (pauses, true);
+            keeper.pauses_since = keeper.record.serial.wrapping_add(1);
         }
         if has_changed {
             keeper.advance();

@@ -60,6 +60,8 @@ pub struct Status {
     /// The order about the air, while one binds the station.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub air_order: Option<AirOrderStatus>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pauses: Vec<super::PauseStatus>,
     /// How often the transfers of all radios have noted each event, as `event` or `event.reason`.
     /// See docs/internals/transfer.md.
     pub transfer: BTreeMap<String, u64>,
@@ -162,6 +164,7 @@ impl Node {
             held_for_s: track.held_for(self.cx.now).as_secs_f64().ceil() as u64,
             may_switch: track.may_switch(self.cx.now),
             air_order: self.air_order().filter(|it| it.left_s > 0),
+            pauses: self.describe_pauses(name),
             transfer,
             releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
         }

@@ -90,6 +90,8 @@ impl Monitor {
         self.has_no_model =
             installed.last_known_good(ledger).is_some_and(|it| it.model == Release::blank().model);
         let needs_baseline = self.needs_baseline(now);
+        self.turns.paused = installed.paused.iter().map(|release| release.version).collect();
+        self.turns.paused.iter().for_each(|version| self.logbook.note_put_off(now, version.0.into()));
         self.turns.count(now, needs_baseline, |version| ledger.release(version).is_some_and(is_ready));
         if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat)) {
             self.follow_stages(now, ledger);

@@ -17,6 +17,8 @@ pub(super) struct Waited(BTreeMap<Version, [u64; 2]>);
 
 pub(super) struct Turns {
     waits: BTreeMap<Version, Wait>,
+    /// The versions whose rollouts are paused. Their waits stand still, so that boats do not all switch at the resume.
+    pub paused: Vec<Version>,
     counted_until: Time,
     started_at: Time,
     save_at: Time,
@@ -39,6 +41,7 @@ impl Turns {
         };
         Self {
             waits: waited.into_iter().map(|(version, it)| (version, resume(it))).collect(),
+            paused: Vec::new(),
             counted_until: now,
             started_at: now,
             save_at: now,
@@ -57,7 +60,9 @@ impl Turns {
     pub fn count(&mut self, now: Time, needs_baseline: bool, is_ready: impl Fn(Version) -> bool) {
         let elapsed = now - std::mem::replace(&mut self.counted_until, now);
         let is_waiting = |wait: &Wait| !wait.is_over() || needs_baseline && wait.has_time_for_a_baseline();
-        for (&version, wait) in self.waits.iter_mut().filter(|(_, wait)| is_waiting(wait)) {
+        for (&version, wait) in
+            self.waits.iter_mut().filter(|(it, wait)| is_waiting(wait) && !self.paused.contains(it))
+        {
             wait.since_staged += if wait.turn.is_some() { elapsed } else { Duration::ZERO };
             if wait.since_ready < MAX_TURN_WAIT && is_ready(version) {
                 wait.since_ready += elapsed;
@@ -67,7 +72,9 @@ impl Turns {
 
     /// Whether a stage includes the boat, and its turn is still to come.
     pub fn is_waiting(&self, version: Version) -> bool {
-        self.waits.get(&version).is_some_and(|wait| wait.turn.is_some() && !wait.is_over())
+        self.waits
+            .get(&version)
+            .is_some_and(|wait| wait.turn.is_some() && (!wait.is_over() || self.paused.contains(&version)))
     }
 
     pub fn has_time_for_a_baseline(&self, version: Version) -> bool {

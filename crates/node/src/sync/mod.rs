@@ -26,7 +26,6 @@ mod witnesses;
 use driftnet_base::{Time, UNREACHABLE};
 use driftnet_release::{BoatId, Content, Record, Release, Verified};
 
-pub(crate) use self::witnesses::Witnesses;
 use self::{
     doubt::Doubt,
     exchange::{Common, Exchange},
@@ -34,6 +33,7 @@ use self::{
     split::Split,
     waking::Waking,
 };
+pub(crate) use self::{rollbacks::Burst, witnesses::Witnesses};
 use crate::{
     air::{Interface, Interfaces},
     context::Context,

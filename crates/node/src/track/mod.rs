@@ -10,6 +10,7 @@ mod highest_start;
 mod holds;
 mod jobs;
 mod lost_list;
+mod pauses;
 mod service;
 mod status;
 mod versions;

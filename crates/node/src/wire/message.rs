@@ -109,6 +109,8 @@ pub enum Message {
     OtherTraffic(TrafficWord),
     /// The latest order about the air that I hold.
     AirOrder(PassedOrder),
+    /// The latest signed [`PauseOrder`](driftnet_release::PauseOrder) that I hold for one release.
+    Pause(Bytes),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -145,6 +145,8 @@ fn every_kind_of_signed_statement() {
         last_hold: 5,
     };
     let echo = Echo { challenge: 300, epoch: Epoch::FIRST, number: 7, licence: "licence".into() };
+    let (release, stops) = (ReleaseId(Hash([7; 32])), Stops::AllButStagedBy(verdict::Clock(900)));
+    let pause = PauseOrder { track: TrackName::DEFAULT, release, number: 300, stops };
     let air_order = AirOrder { number: 300, allowance: Allowance::Capped(30), left_s: 3600 };
     let obedient =
         Report { health: Health { air_order: Obedience::Obeys(300), ..report().health }, ..report() };
@@ -166,6 +168,11 @@ fn every_kind_of_signed_statement() {
         ("echo", echo.sign(&auk, &fleet.trust)),
         ("air_order", air_order.sign(&fleet.rollout_key, &fleet.trust)),
         ("report_of_an_air_order", obedient.sign(&auk, &fleet.trust)),
+        ("pause", pause.sign(&fleet.rollout_key, &fleet.trust)),
+        (
+            "pause_receipt",
+            PauseReceipt { boat: BoatId(1), release: pause.release, number: 300 }.sign(&auk, &fleet.trust),
+        ),
     ];
 
     expect_vectors("statements.txt", vectors);

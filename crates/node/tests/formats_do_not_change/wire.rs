@@ -221,6 +221,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             }),
         ),
         ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600 })),
+        ("pause", Message::Pause("pause".into())),
     ]
 }
 

@@ -60,6 +60,7 @@ mod no_replay_renews_an_air_order;
 mod no_signed_record_stops_a_boat;
 mod only_a_new_manifest_starts_a_swarm;
 mod only_a_rollback_breaks_into_a_round;
+mod only_an_order_ends_a_pause;
 mod only_lasting_loss_lengthens_the_rounds;
 mod only_shore_may_ask_a_question;
 mod only_signed_flooded_reports_are_passed_on;

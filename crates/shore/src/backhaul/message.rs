@@ -84,6 +84,8 @@ pub(crate) enum Body {
     History(HistoryMessage),
     /// The latest order about the air that the sender holds. It is sent whenever that changes.
     AirOrder(PassedOrder),
+    /// The latest signed pause or resume that the sender holds for one release. It is sent whenever that changes.
+    Pause(Bytes),
 }
 
 impl Body {
@@ -138,7 +140,8 @@ impl Message {
             Body::Inventory(_)
             | Body::Record { is_urgent: true, .. }
             | Body::MissingList(_)
-            | Body::AirOrder(_) => Priority::Urgent,
+            | Body::AirOrder(_)
+            | Body::Pause(_) => Priority::Urgent,
             Body::Piece { .. }
             | Body::ModelPiece { .. }
             | Body::History(HistoryMessage::Runs(..))

@@ -81,6 +81,8 @@ struct Peer {
     roll_call: Option<RollCall>,
     /// The last order about the air that the peer has been sent.
     air_order: Bytes,
+    /// The pauses and resumes that the peer has been sent.
+    pauses: Vec<Bytes>,
     /// When the peer was last sent route adverts, and whether there were any.
     advertised: Option<(Time, bool)>,
 }
@@ -174,6 +176,7 @@ impl Backhaul {
             Body::Checkpoint(signed) => node.hear_checkpoint(from, &signed),
             Body::RollCall(heard) => node.hear_roll_call(&heard),
             Body::AirOrder(passed) => node.take_air_order(&passed),
+            Body::Pause(signed) => node.take_pause(&signed),
             Body::Report(bytes) => node.hear_report(bytes),
             Body::MissingList(bytes) => {
                 node.flood_list(&bytes);
@@ -266,6 +269,7 @@ impl Peer {
             // The peer may have lacked the keys for the last checkpoint or order, until these records came.
             self.checkpoint.clear();
             self.air_order.clear();
+            self.pauses.clear();
             out.send(id, Body::Digest(digest));
         }
         self.takes_reports = id.is_shore() && self.is_proven(node);
@@ -282,6 +286,12 @@ impl Peer {
             self.air_order = passed.signed.clone();
             out.send(id, Body::AirOrder(passed));
         }
+        let pauses = Vec::from_iter(node.pauses_to_pass_on().map(|(_, signed)| signed.clone()));
+        pauses
+            .iter()
+            .filter(|it| !self.pauses.contains(it))
+            .for_each(|it| out.send(id, Body::Pause(it.clone())));
+        self.pauses = pauses;
         if let Some(call) = node.roll_call().filter(|it| Some(it) != self.roll_call.as_ref()) {
             self.roll_call = Some(call.clone());
             out.send(id, Body::RollCall(call));

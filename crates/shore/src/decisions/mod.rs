@@ -102,7 +102,9 @@ impl<'a> Decider<'a> {
                 Decision::Enter((version, AuditAction::Paused))
             }
             Order::Resume(version) => {
-                if !track.state.steering.is_paused(version) {
+                // Boats that are out of range may hold a pause that this shore has lost.
+                let is_staged = track.ledger.staged().any(|(release, _)| release.version == version);
+                if !is_staged && !track.state.steering.is_paused(version) {
                     self.check_under_way(version)?;
                 }
                 Decision::Enter((version, AuditAction::Resumed))

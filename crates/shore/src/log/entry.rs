@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{Allowance, BitSet, BoatId, Content, Hold, TrackName, Version};
+use driftnet_release::{Allowance, BitSet, BoatId, Content, Hold, PauseOrder, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Counted, EntryId, OwnStage, Position, Runners, Sharing, State, Term};
@@ -116,6 +116,9 @@ pub struct Basis {
     /// With such a hold: those up to this number are so long over that no boat can need them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) forgets_up_to: Option<u32>,
+    /// With a pause or a resume that boats are to hear of.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) pause: Option<Box<PauseOrder>>,
     /// With a heading: the state before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) snapshot: Option<Box<State>>,

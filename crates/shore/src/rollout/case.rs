@@ -12,6 +12,7 @@ use super::{
 use crate::{
     context::TrackFacts,
     findings::{Finding, Group},
+    pauses,
     reports::Heard,
 };
 
@@ -145,11 +146,12 @@ pub(super) fn is_in_transit(track: TrackFacts, release: &Release, roster: &Roste
     track.cx.node.hears_a_transfer() && reports.all(|report| report.runs(release.version) == Runs::Older)
 }
 
-/// Whether deliveries are paused, and a boat of the stage has yet to say that it holds all that it needs.
+/// Whether the rollout is paused for the boats. Or deliveries are, and a boat of the stage has yet to say that it holds all that it needs.
 pub(super) fn is_withheld(track: TrackFacts, stage: &Stage, roster: &Roster) -> bool {
     let holds_it = |it: &Report| it.state.newest >= stage.version && it.state.held_percent == 100;
     let mut staged = roster.boats.iter().filter(|it| stage.includes(it.id));
-    track.cx.node.is_paused() && staged.any(|it| !track.reports.current(it.id).is_some_and(holds_it))
+    pauses::is_in_force(track, stage.version)
+        || track.cx.node.is_paused() && staged.any(|it| !track.reports.current(it.id).is_some_and(holds_it))
 }
 
 /// Silence is no all-clear, so a stage that has passed stays healthy only while most of its boats are heard.

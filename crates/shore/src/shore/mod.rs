@@ -5,12 +5,14 @@
 //! | `mod` | A call of the driver's, or a notice from the node. |
 //! | `ordering` | An order or a bundle from the operator. |
 //! | `steps` | The time: shore judges the fleet, and takes the steps that are due. |
+//! | `pausing` | A pause that the log or the fleet has, and the other lacks. |
 //! | `recovering` | A start, a checkpoint, or the second place's answer. |
 //! | `peers` | The backhaul, and the shared log. |
 //! | `writing` | Any decision, which goes into the log. |
 //! | `view` | A question from the operator. |
 
 mod ordering;
+mod pausing;
 mod peers;
 mod recovering;
 mod steps;
@@ -36,6 +38,7 @@ use crate::{
     keys::{Credentials, SigningRequest},
     lists::MissingLists,
     log::{LocalLog, Volumes},
+    pauses,
     proof::Proof,
     recovery::Recovery,
     rollout,
@@ -58,6 +61,7 @@ pub struct Shore {
     lists: MissingLists,
     holds: Holds,
     air_orders: AirOrders,
+    pause_receipts: pauses::Receipts,
     boat_logs: BoatLogs,
     historian: Historian,
     fleet_troubles: FleetTroubles,
@@ -91,6 +95,7 @@ impl Shore {
             lists: MissingLists::new(now, cx.node.boot()),
             holds: Holds::default(),
             air_orders: AirOrders::new(&cx),
+            pause_receipts: pauses::Receipts::default(),
             boat_logs: BoatLogs::default(),
             historian: Historian::default(),
             fleet_troubles: FleetTroubles::default(),
@@ -237,17 +242,19 @@ impl Shore {
                 self.signing.review_summaries(&mut self.cx);
                 self.review_peers();
                 self.historian.review(&self.cx);
+                self.sign_pauses();
                 self.review();
             }
         }
     }
 
-    /// Word of a split, and the pieces of a boat's log and of its journal, travel as reports too.
+    /// Word of a split, the receipt of a pause, and the pieces of a boat's log and of its journal, travel as reports too.
     fn handle_report(&mut self, bytes: &[u8]) {
         let cx = &self.cx;
         let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
             self.fleet_troubles.note_stranger(cx, bytes);
             self.fleet_troubles.note_split(cx, bytes);
+            self.pause_receipts.hear(cx, bytes);
             self.historian.handle_piece(cx, self.tracks.boot(), bytes);
             return self.boat_logs.handle_piece(cx, bytes);
         };

@@ -60,7 +60,7 @@ impl Shore {
                 self.steer(track);
                 self.cx.node.is_saving() || !self.may_steer()
             });
-            if has_watched && !is_busy && !self.give_the_air_order_again() {
+            if has_watched && !is_busy && !self.learn_a_pause() && !self.give_the_air_order_again() {
                 self.give_a_hold_again();
             }
         }

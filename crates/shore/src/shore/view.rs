@@ -100,6 +100,7 @@ impl Shore {
             delivery: own.delivery().cloned(),
             radios_as_one: own.radios_as_one(cx),
             air_order: air_orders::shown(&self.tracks.facts(cx)),
+            pauses: self.pause_receipts.shown(track),
             boats: boats.collect(),
             revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
             shores: self.cluster.as_ref().map_or_else(Vec::new, |it| it.shores(cx, &self.signing, name, now)),

@@ -11,7 +11,7 @@ use crate::{
     cluster::{self, Cluster},
     context::Conclusion,
     log::{AuditAction, Author, Ending, Entry, OrderLog, Proposal, Revision},
-    recovery, reverts, rollout,
+    pauses, recovery, reverts, rollout,
     view::Event,
 };
 
@@ -173,6 +173,9 @@ impl Shore {
         let mut entry = Entry::new(cx.unix_s(cx.now), version, action);
         entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
         entry.basis.is_under_the_rule = entry.basis.named.is_some() && cx.state.approvals.are_required;
+        entry.basis.pause = ticket
+            .and_then(|_| pauses::order_for(self.tracks.get(track)?.facts(cx), version, &entry.action))
+            .map(Box::new);
         entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {

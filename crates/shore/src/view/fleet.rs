@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{AirOrderView, Displaced, ShoreView};
+use super::{AirOrderView, Displaced, PauseView, ShoreView};
 use crate::{
     delivery::Delivery,
     findings::{Alert, Finding, Unproven},
@@ -44,6 +44,9 @@ pub struct FleetView {
     pub radios_as_one: Option<Radio>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub air_order: Option<AirOrderView>,
+    /// The pauses that boats are to obey, newest version first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pauses: Vec<PauseView>,
     /// Every boat that runs the track, or has lost its label and may still run a rolled-back version of it.
     pub boats: Vec<BoatView>,
     /// The revoked boats that may still run a rolled-back version. Shore takes no report from them.
@@ -118,6 +121,10 @@ impl FleetView {
         let boats = held().take(100).map(|boat| boat.name.clone()).collect();
         let until_unix_s = self.unix_s.saturating_add(trial.held_for_s?.into());
         Some(HeldBack { count: held().count(), boats, until_unix_s }).filter(|it| it.count > 0)
+    }
+
+    pub fn pause_of(&self, version: Version) -> Option<&PauseView> {
+        self.pauses.iter().find(|pause| pause.version == version)
     }
 
     /// The rollout under way, if it is of this version.

@@ -3,6 +3,7 @@
 mod air_order;
 mod event;
 mod fleet;
+mod pause;
 mod shores;
 mod stand_ins;
 
@@ -10,6 +11,7 @@ pub use self::{
     air_order::AirOrderView,
     event::{BoatLog, Event},
     fleet::{BoatView, FleetView, HoldOrder, HoldView, TrialView, Unapproved},
+    pause::PauseView,
     shores::ShoreView,
     stand_ins::Displaced,
 };

@@ -69,10 +69,15 @@ pub enum VerifiedRequest {
     /// The loop sends back the version to save with the hold.
     Hold(Duration, mpsc::Sender<Version>),
     Doubt(Version),
+    /// The node verifies these, as it does those from the air.
+    Pauses(Vec<bytes::Bytes>),
     /// The next part of a bundle is arriving.
     ExpectMore,
     FileList(file_list::Lines),
 }
+
+/// The loop checks a signature for each. An export has at most one for each live release.
+const MOST_PAUSES: usize = 1024;
 
 pub struct VerifiedCall {
     pub track: TrackName,
@@ -218,6 +223,10 @@ impl Server {
             }
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
+            Request::Pauses(signed) if signed.len() > MOST_PAUSES => {
+                bail!("it names over {MOST_PAUSES} pauses")
+            }
+            Request::Pauses(signed) => ask(VerifiedRequest::Pauses(signed)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::FileList(lines) => ask(VerifiedRequest::FileList(self.merge_file_list(lines)?)),
             Request::Dashboard => {

@@ -110,6 +110,11 @@ impl Activator {
         !self.has_overdue_write() && (self.change.is_none() || self.pending().is_some())
     }
 
+    /// Whether a move forward to this release has begun, and has not ended.
+    pub fn is_moving_to(&self, release: &Release) -> bool {
+        self.change.as_ref().is_some_and(|it| it.forward && it.release == *release)
+    }
+
     /// The version whose `check` is running, or whose swap then waits for the neighbours' records. Either may take minutes.
     pub fn pending(&self) -> Option<&Release> {
         let change = self.change.as_ref()?;

@@ -1,4 +1,4 @@
-//! The burst with which a station announces a rollback that is new to it.
+//! The burst with which a station announces a rollback that is new to it. The pause of a rollout has one of its own.
 //!
 //! Any boat of a crowd may be its only relay, so every station sends it a few times, at fixed moments after it learnt of
 //! it. A crowd learns from the same frame, so on a channel these *volleys* collide, and take little more air than a few
@@ -54,7 +54,7 @@ impl Timetable {
 }
 
 #[derive(Default)]
-pub(in crate::sync) struct Burst {
+pub(crate) struct Burst {
     /// Each rollback, and how many more volleys it is to go in.
     owed: Recent<(Message, u8), MAX_TOGETHER>,
     volley_at: Option<Time>,
@@ -71,6 +71,12 @@ impl Burst {
         }
         self.owed.push((rollback, Timetable::of(interface).volleys));
         self.volley_at = Some(self.volley_at.unwrap_or(Time::NEVER).min(cx.now + timers::FIRST_VOLLEY_DELAY));
+    }
+
+    /// For a message of which a frame may have only one. It takes the place of any earlier one.
+    pub fn begin_alone(&mut self, cx: &mut Context, interface: &mut Interface, message: Message) {
+        self.owed = Recent::default();
+        self.begin(cx, interface, message);
     }
 
     /// Call for each regular hello.

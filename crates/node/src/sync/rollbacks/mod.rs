@@ -15,8 +15,8 @@ mod repeats;
 
 use driftnet_release::{TrackName, Version};
 
+pub(crate) use self::burst::Burst;
 pub(super) use self::{
-    burst::Burst,
     hash::{hash, with_hash},
     in_hellos::InHellos,
 };

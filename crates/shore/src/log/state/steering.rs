@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::settings::Settings;
+use super::{pauses::Pauses, settings::Settings};
 use crate::{
     findings::Alert,
     log::{AuditAction, Author, Ending, Entry, Position},
@@ -27,6 +27,8 @@ pub(crate) struct Steering {
     resumed: BTreeSet<Version>,
     #[serde(skip_serializing_if = "Settings::is_unused")]
     settings: Settings,
+    #[serde(skip_serializing_if = "Pauses::is_unused")]
+    pub pauses: Pauses,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     keeps_pauses: bool,
@@ -55,6 +57,7 @@ impl Steering {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let (at, version) = (entry.position(), entry.version);
         self.settings.apply(entry, self.rollout.as_ref().filter(|it| it.version == version));
+        self.pauses.apply(entry);
         self.keeps_pauses |= entry.basis.keeps_pause;
         match &entry.action {
             AuditAction::Began(plan) => {
@@ -176,6 +179,7 @@ impl Steering {
         merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
         merged.resumed.extend(&earlier.resumed);
         merged.settings.merge(&earlier.settings);
+        merged.pauses.merge(&earlier.pauses);
         merged.keeps_pauses |= earlier.keeps_pauses;
         merged
     }

@@ -1,0 +1,77 @@
+//! How shore signs, learns and shows the pause that boats are to obey.
+
+use driftnet_node::wire::Message;
+use driftnet_release::*;
+use driftnet_shore::*;
+
+use crate::shore_alone::*;
+
+/// Version 2 is staged to the first canaries, none of which has switched.
+fn rolling_out() -> (ShoreAlone, Vec<u16>) {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, |_| {});
+    shore.order(Order::Begin(NEW, Plan::default())).unwrap().unwrap();
+    shore.wait(20);
+    let canaries = shore.cohorts[0].1.iter().map(|boat| boat.0).collect();
+    (shore, canaries)
+}
+
+fn give(shore: &mut ShoreAlone, order: Order) -> Option<PauseOrder> {
+    shore.order(order).unwrap().unwrap();
+    shore.wait(2);
+    shore.node.pause_of(&RELEASE.release)
+}
+
+fn hear_from_sea(shore: &mut ShoreAlone, number: u32, stops: Stops) {
+    let order = PauseOrder { track: TrackName::DEFAULT, release: RELEASE.release.id(), number, stops };
+    shore.receive(Message::Pause(order.sign(&FLEET.rollout_key, &FLEET.trust)));
+    shore.wait(3);
+}
+
+#[test]
+fn status_names_the_staged_boats_that_have_not_confirmed_and_those_that_cannot() {
+    let (mut shore, canaries) = rolling_out();
+    let PauseOrder { release, number, .. } = give(&mut shore, Order::Pause(NEW)).unwrap();
+    shore.hear(canaries.clone(), |it| {
+        it.diagnosis.daemon = if it.boat.0 == canaries[0] { [0, 4, 0] } else { [0, 5, 0] };
+        it.state.running = Some(if it.boat.0 > canaries[3] { NEW } else { Version::FACTORY });
+    });
+    for (boat, signer, number) in [(1, 1, number), (2, 2, number - 1), (3, 1, number)] {
+        let receipt = PauseReceipt { boat: BoatId(canaries[boat]), release, number };
+        shore.deliver(receipt.sign(&key(canaries[signer]), &FLEET.trust));
+    }
+    let named = |places: &[usize]| Vec::from_iter(places.iter().map(|&at| format!("boat{}", canaries[at])));
+    let PauseView { confirmed, unconfirmed, unable, .. } = shore.view().pauses.remove(0);
+    assert_eq!([unable, confirmed, unconfirmed], [named(&[0]), named(&[1]), named(&[2, 3])]);
+    assert_eq!(give(&mut shore, Order::Resume(NEW)).unwrap().stops, Stops::Nobody);
+    assert_eq!(shore.view().pauses, []);
+}
+
+#[test]
+fn a_pause_that_only_the_fleet_has_enters_the_log_and_can_be_ended() {
+    let (mut shore, _) = rolling_out();
+    hear_from_sea(&mut shore, 5000, Stops::All);
+    shore.restart();
+    shore.hear(1..=BOATS, |_| {});
+    assert!(shore.view().rollout.unwrap().paused);
+    assert_eq!(shore.node.pause_of(&RELEASE.release).unwrap().rank(), (5000, Stops::All));
+    assert_eq!(give(&mut shore, Order::Resume(NEW)).unwrap().rank(), (5001, Stops::Nobody));
+}
+
+#[test]
+fn a_shore_that_knows_of_no_pause_and_no_rollout_still_signs_a_resume() {
+    let mut shore = ShoreAlone::new();
+    shore.submit(&FLEET.stage(&RELEASE.release, 100.0)).unwrap().unwrap();
+    shore.hear(1..=BOATS, |_| {});
+    assert_eq!(give(&mut shore, Order::Resume(NEW)).unwrap().stops, Stops::Nobody);
+}
+
+#[test]
+fn a_thiefs_number_does_not_enter_the_log() {
+    let (mut shore, _) = rolling_out();
+    hear_from_sea(&mut shore, u32::MAX, Stops::All);
+    give(&mut shore, Order::Pause(NEW));
+    shore.restart();
+    shore.wait(2);
+    assert!(shore.node.pause_of(&RELEASE.release).unwrap().number < 1000);
+}

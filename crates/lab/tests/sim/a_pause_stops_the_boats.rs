@@ -1,0 +1,137 @@
+//! A dozen boats, four hops deep, whose rollout the operator pauses after they have been staged.
+
+use driftnet_lab::{director::Outcome, history::Happening, scenario::Scenario, sim};
+use driftnet_shore::AuditAction;
+
+use crate::simulated::{RADIOS, Run, event, scenario};
+
+const PAUSE: u32 = 200;
+const DUSK: u32 = 300;
+const RESUME: u32 = 2400;
+
+fn at(seconds: u32, action: &str, keys: &str) -> String {
+    event(&format!("at = '{seconds}s'"), action, keys)
+}
+
+fn play(radio: &str, events: &[String], expect: &str) -> Run {
+    let mut scenario = scenario(&format!("{radio}\nloss = 0.2"), events, expect);
+    scenario.limit.0 *= 4;
+    let Outcome { report, history } =
+        sim::run(&Scenario { seed: 5, ..scenario }, Default::default()).unwrap();
+    assert!(report.passed(), "{radio}\n{report:#?}");
+    Run { report, history }
+}
+
+/// When each boat first ran the version.
+fn switches(run: &Run, version: u32) -> Vec<f64> {
+    let is_a_load = |it: &Happening| matches!(it, Happening::Running { version: it, .. } if *it == version);
+    let first = |boat| run.times(Some(&format!("boat{boat}")), is_a_load).first().copied();
+    let mut times = Vec::from_iter((1..=12).filter_map(first));
+    times.sort_by(f64::total_cmp);
+    times
+}
+
+/// Every boat is staged by day, and would switch at dusk. The pause comes between the two, and then `more`.
+fn paused_by_day(stages: &str, more: &[String]) -> Vec<String> {
+    let by_day = [
+        at(0, "may-switch", "boats = 'all'\nreply = 'no'"),
+        at(0, "publish", "version = 2\ndelta = '1MB'"),
+        at(
+            100,
+            "rollout",
+            &format!(
+                "version = 2\nstages = {stages}\nsoak = '1m'\nhold_back = {{ percent = 0, for = '1h' }}"
+            ),
+        ),
+        at(PAUSE, "pause-rollout", "version = 2"),
+        at(DUSK, "may-switch", "boats = 'all'\nreply = 'yes'"),
+    ];
+    [&by_day[..], more].concat()
+}
+
+fn resume() -> String {
+    at(RESUME, "resume-rollout", "version = 2")
+}
+
+#[track_caller]
+fn all_switch_after_the_resume(run: &Run) {
+    let switches = switches(run, 2);
+    assert!(switches.len() == 12 && switches[0] > RESUME.into(), "{switches:?}");
+}
+
+#[test]
+fn no_boat_switches_until_the_resume_and_that_counts_against_nothing() {
+    for radio in RADIOS {
+        let run = play(radio, &paused_by_day("[25, 100]", &[resume()]), "running = 2");
+        all_switch_after_the_resume(&run);
+        let alerts = |it: &Happening| matches!(it, Happening::Audit { action: AuditAction::Judged { finding, .. }, .. } if finding.alert);
+        assert!(run.times(Some("shore"), alerts).is_empty(), "{radio}");
+    }
+}
+
+#[test]
+fn turns_stand_still_in_a_pause() {
+    let events = [
+        at(0, "publish", "version = 2\ndelta = '1MB'"),
+        at(
+            190,
+            "rollout",
+            "version = 2\nstages = [100]\nsoak = '2m'\nhold_back = { percent = 0, for = '1h' }",
+        ),
+        at(PAUSE, "pause-rollout", "version = 2"),
+        resume(),
+    ];
+    let switches = switches(&play(RADIOS[0], &events, "running = 2"), 2);
+    let later = Vec::from_iter(switches.iter().filter(|&&at| at > f64::from(PAUSE + 10)));
+    assert!(later.len() >= 6 && *later[0] > f64::from(RESUME + 60), "{switches:?}");
+}
+
+#[test]
+fn a_pause_outlasts_power_cuts_with_shore_away() {
+    let faults = [
+        at(PAUSE + 60, "kill", "boats = 'shore'"),
+        at(DUSK + 100, "power-cut", "boats = 'all'"),
+        at(DUSK + 110, "start", "boats = 'all'"),
+        at(RESUME - 600, "start", "boats = 'shore'"),
+        resume(),
+    ];
+    all_switch_after_the_resume(&play(RADIOS[0], &paused_by_day("[100]", &faults), "running = 2"));
+}
+
+#[test]
+fn a_boat_that_was_off_hears_the_pause_at_its_start_and_the_resume_on_its_return() {
+    for radio in RADIOS {
+        let absences = [
+            at(PAUSE - 10, "kill", "boats = 'boat12'"),
+            at(DUSK + 600, "start", "boats = 'boat12'"),
+            at(RESUME - 100, "cut", "boats = 'boat12'"),
+            resume(),
+            at(RESUME + 600, "heal", ""),
+        ];
+        all_switch_after_the_resume(&play(radio, &paused_by_day("[100]", &absences), "running = 2"));
+    }
+}
+
+#[test]
+fn a_rotation_lets_no_boat_through() {
+    let rotation = [at(DUSK + 300, "rotate", ""), resume()];
+    all_switch_after_the_resume(&play(RADIOS[0], &paused_by_day("[100]", &rotation), "running = 2"));
+}
+
+#[test]
+fn a_stage_by_hand_frees_its_boats() {
+    let by_hand = [at(1000, "stage", "version = 2\npercent = 50"), resume()];
+    let switches = switches(&play(RADIOS[0], &paused_by_day("[25, 100]", &by_hand), "running = 2"), 2);
+    assert!(
+        switches[0] > 1000.0 && switches[5] < RESUME.into() && switches[6] > RESUME.into(),
+        "{switches:?}"
+    );
+}
+
+#[test]
+fn a_newer_version_passes_a_paused_one() {
+    let newer =
+        [at(1000, "publish", "version = 3\ndelta = '1MB'"), at(1100, "stage", "version = 3\npercent = 100")];
+    let run = play(RADIOS[0], &paused_by_day("[100]", &newer), "running = 3");
+    assert!(switches(&run, 2).is_empty());
+}

@@ -1,0 +1,132 @@
+//! How the operator's pause of a rollout gets to the boats, and who has confirmed it.
+//!
+//! The entry of a `pause` or a `resume` carries a numbered [`PauseOrder`]. The shore in charge signs what its log says,
+//! whenever its own node lacks that: after the order, a start or a rotation. That node spreads it as any station does, and
+//! so also hears of any later order that the fleet has and the log has lost.
+
+use std::collections::BTreeMap;
+
+use driftnet_release::{
+    BitSet, BoatId, PauseOrder, PauseReceipt, Release, ReleaseId, Report, Stops, Version,
+};
+
+use crate::{
+    context::{Context, TrackFacts},
+    instructions::{date_of_an_order, is_credible},
+    log::AuditAction,
+    view::PauseView,
+};
+
+/// The first release of Driftnet whose boats obey a pause.
+const FIRST_THAT_OBEYS: [u8; 3] = [0, 5, 0];
+
+/// What the boats are to be told of the operator's entry. A number passes the last in the log and the last at sea, and keeps
+/// up with the clock in case neither is known.
+pub(crate) fn order_for(track: TrackFacts, version: Version, action: &AuditAction) -> Option<PauseOrder> {
+    let stops = match action {
+        AuditAction::Paused => Stops::All,
+        AuditAction::Resumed => Stops::Nobody,
+        _ => return None,
+    };
+    let release = track.ledger.live_release(version).ok()?;
+    let known = track.state.steering.pauses.of(version).into_iter().chain(at_sea(track, release));
+    let last = known.map(|it| it.number).max().unwrap_or(0);
+    let number = last.saturating_add(1).max(date_of_an_order(track.cx));
+    Some(PauseOrder { track: track.name, release: release.id(), number, stops })
+}
+
+fn logged(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
+    track.state.steering.pauses.of(release.version).filter(|it| it.release == release.id())
+}
+
+/// A thief's number must not use up all those above it, since the log outlasts the rotation that voids his order.
+fn at_sea(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
+    track.cx.node.pause_of(release).filter(|it| is_credible(track.cx, it.number))
+}
+
+/// The orders in the log that are due to be signed.
+pub(crate) fn to_sign(track: TrackFacts) -> Vec<PauseOrder> {
+    let due = |release| {
+        let held = track.cx.node.pause_of(release);
+        logged(track, release).filter(|own| held.is_none_or(|it| it.rank() < own.rank()))
+    };
+    track.ledger.live().filter_map(due).collect()
+}
+
+/// A pause that the fleet has and the log lacks. A resume is not learnt, since a shore that has lost orders must wait for
+/// the operator in any case.
+pub(crate) fn to_learn(track: TrackFacts) -> Option<(Version, PauseOrder)> {
+    track.ledger.live().find_map(|release| {
+        let heard = at_sea(track, release).filter(PauseOrder::is_a_pause)?;
+        let own = track.state.steering.pauses.of(release.version);
+        own.is_none_or(|own| own.rank() < heard.rank()).then_some((release.version, heard))
+    })
+}
+
+/// The pause that boats are to obey: the later of the log's order and the fleet's.
+fn in_force(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
+    let known = logged(track, release).into_iter().chain(track.cx.node.pause_of(release));
+    known.max_by_key(PauseOrder::rank).filter(PauseOrder::is_a_pause)
+}
+
+pub(crate) fn is_in_force(track: TrackFacts, version: Version) -> bool {
+    track.ledger.release(version).is_some_and(|release| in_force(track, release).is_some())
+}
+
+/// The boats that have confirmed each release's latest pause since shore's start.
+#[derive(Default)]
+pub(crate) struct Receipts(BTreeMap<ReleaseId, (u32, BitSet)>);
+
+impl Receipts {
+    pub fn hear(&mut self, cx: &Context, bytes: &[u8]) {
+        let Ok(receipt) = PauseReceipt::verify(bytes, &cx.credentials.roster, cx.trust()) else { return };
+        let is_held = |release: ReleaseId, number: u32| {
+            cx.node.pauses_to_pass_on().any(|(it, _)| (it.release, it.number) == (release, number))
+        };
+        self.0.retain(|&release, (number, _)| is_held(release, *number));
+        if is_held(receipt.release, receipt.number) {
+            self.0
+                .entry(receipt.release)
+                .or_insert((receipt.number, BitSet::default()))
+                .1
+                .insert(receipt.boat.0);
+        }
+    }
+
+    /// A boat with a clone confirms nothing, since the other may lack the order.
+    fn has(&self, track: TrackFacts, order: &PauseOrder, boat: BoatId) -> bool {
+        let confirmed = self.0.get(&order.release).filter(|(number, _)| *number == order.number);
+        confirmed.is_some_and(|(_, boats)| boats.contains(boat.0)) && !track.is_cloned(boat)
+    }
+
+    /// The pauses of the releases that some staged boat has yet to run, newest first.
+    pub fn shown(&self, track: TrackFacts) -> Vec<PauseView> {
+        track
+            .ledger
+            .live()
+            .filter_map(|release| self.view(track, release, in_force(track, release)?))
+            .collect()
+    }
+
+    fn view(&self, track: TrackFacts, release: &Release, order: PauseOrder) -> Option<PauseView> {
+        let (confirmed, unconfirmed, unable, freed) = Default::default();
+        let mut view = PauseView { version: release.version, confirmed, unconfirmed, unable, freed };
+        let runs_it = |report: &Report| report.state.running >= Some(release.version);
+        let mut staged = track.roster().boats;
+        staged.retain(|it| {
+            track.ledger.allows(release, it.id) && !track.reports.report(it.id).is_some_and(runs_it)
+        });
+        let is_of_note = !staged.is_empty() || track.state.steering.rollout_of(release.version).is_some();
+        for boat in staged {
+            let is_too_old = |report: &Report| report.diagnosis.daemon < FIRST_THAT_OBEYS;
+            let group = match () {
+                () if !order.stops(boat.id, track.ledger.stages(release)) => &mut view.freed,
+                () if self.has(track, &order, boat.id) => &mut view.confirmed,
+                () if track.reports.report(boat.id).is_some_and(is_too_old) => &mut view.unable,
+                () => &mut view.unconfirmed,
+            };
+            group.push(boat.name);
+        }
+        is_of_note.then_some(view)
+    }
+}
