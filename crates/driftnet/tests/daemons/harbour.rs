@@ -77,7 +77,7 @@ impl Harbour {
     pub fn with_boats_away(boats: &[&str]) -> Self {
         let mut harbour = Self::new(boats);
         boats.iter().for_each(|boat| harbour.copy(boat, &format!("{boat}.new")));
-        harbour.start_all();
+        harbour.start_unsettled();
         harbour.wait_until("shore has met a boat", || harbour.status("shore")["fleet"]["recovered"] == true);
         for boat in boats {
             harbour.stop(boat, Signal::TERM);
@@ -239,7 +239,21 @@ impl Harbour {
             .unwrap()
     }
 
+    /// Returns once the fleet has settled, so that no test meets shore's roll call by chance.
     pub fn start_all(&mut self) {
+        self.start_unsettled();
+        self.wait_until("shore has its proof, and a report from every boat", || {
+            let fleet = &self.status("shore")["fleet"];
+            let mut boats = fleet["boats"].as_array().into_iter().flatten();
+            let is_awaited = |boat: &Value| {
+                boat["report"].is_null() && self.stations.iter().any(|name| boat["name"] == **name)
+            };
+            fleet["recovered"] == true && fleet["may_be_old"].is_null() && !boats.any(is_awaited)
+        });
+    }
+
+    /// For a test of the first seconds, or of a fleet that cannot settle.
+    pub fn start_unsettled(&mut self) {
         self.stations.clone().iter().for_each(|station| self.start(station));
     }
 
