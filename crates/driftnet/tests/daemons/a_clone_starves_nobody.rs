@@ -11,7 +11,7 @@ fn with_a_clone() -> Harbour {
         harbour.configure_radio(station, &format!("kind = 'links'\nbind = '{own}'\nneighbours = {others:?}"));
     }
     harbour.configure_radio("auk", &format!("kind = 'links'\nbind = '{auk}'\nneighbours = [{shore:?}]"));
-    harbour.start_all();
+    harbour.start_unsettled();
     harbour
 }
 
