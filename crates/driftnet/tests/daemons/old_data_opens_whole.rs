@@ -1,4 +1,4 @@
-//! All that releases 0.1.0 and 0.3.0 stored after real use, opened by today's program. verify/upgrade/README.md lists what is there.
+//! All that releases 0.1.0, 0.3.0 and 0.4.0 stored after real use, opened by today's program. verify/upgrade/README.md lists what is there.
 //!
 //! Each archive also has what that release itself said of each station, and these tests compare today's answers with it.
 
@@ -27,7 +27,7 @@ fn old_fleet() -> Harbour {
     fleet_of("0.1.0")
 }
 
-/// Makes each of these functions a test of the fleet of either release.
+/// Makes each of these functions a test of the fleet of each release.
 macro_rules! of_each_release {
     ($($test:ident),* $(,)?) => {$(
         mod $test {
@@ -39,6 +39,11 @@ macro_rules! of_each_release {
             #[test]
             fn of_0_3_0() {
                 super::$test(super::fleet_of("0.3.0"));
+            }
+
+            #[test]
+            fn of_0_4_0() {
+                super::$test(super::fleet_of("0.4.0"));
             }
         }
     )*};
