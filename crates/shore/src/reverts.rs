@@ -1,7 +1,8 @@
 //! Decides which boats may still run a forbidden version, which is one that is rolled back or withdrawn.
 //!
 //! A boat that could have got such a version counts until its own signed report clears it. No wall clock takes part, and a
-//! restart of shore forgets only the good news. Once a rotation or a restore may have hidden a stage, every boat could have.
+//! restart of shore forgets only the good news. A later rollback takes nothing back, though a clone or a reused number does.
+//! Once a rotation or a restore may have hidden a stage, every boat could have.
 //! So could a boat that says that its detector got a model under another name, until it names a model of its own.
 //! And if a cloned boat could have got it, so could every boat, since one of the two hulls may have taken its name.
 
@@ -177,26 +178,59 @@ impl Standing<'_> {
         if !self.is_believed {
             return false;
         }
+        let has_confirmed = track.reports.confirmations.has(version, boat);
+        // A boat that has yet to hear of one rollback may lack another. That casts no doubt on what it had said before.
+        let lacks_a_rollback = |named: &Version| {
+            forbidden.bars(named)
+                && (*named == version || !has_confirmed && track.reports.forbidden_since(*named).is_some())
+        };
         let Some(word) = self.word else {
             // An heir that has fallen back to an earlier program knows nothing of its duty.
             return track.reports.relayed_after(boat, version).is_some_and(|it| {
-                !forbidden.bars(&it.newest) && it.inherited.map_or(!self.is_heir, |it| !forbidden.bars(&it))
+                !lacks_a_rollback(&it.newest)
+                    && it.inherited.map_or(!self.is_heir, |it| !lacks_a_rollback(&it))
             });
         };
+        let is_after_rollback = has_confirmed || track.reports.is_after_rollback(word, version);
         match word.state.running.cmp(&Some(version)) {
             // It may have fallen back to this version since an earlier report.
-            Ordering::Greater => track.reports.is_after_rollback(word, version),
+            Ordering::Greater => is_after_rollback,
             Ordering::Equal if forbidden.bars(&version) => false,
             // A boat on an older version could move on to this one, unless it has heard that it must not.
             _ => {
                 let is_just_barred = forbidden.bars(&version) && track.reports.was_succeeded(version);
-                !word.bound_for.iter().chain([&word.state.newest]).any(|it| forbidden.bars(it))
+                !word.bound_for.iter().chain([&word.state.newest]).any(lacks_a_rollback)
                     && !is_just_barred
                     && !may_mean_the_withdrawn(track, boat, word, version)
-                    && track.reports.is_after_rollback(word, version)
+                    && is_after_rollback
             }
         }
     }
+}
+
+/// What has changed in the boats' confirmations. Only a new word or a new version can change one.
+fn confirmed_lately(forbidden: &Forbidden) -> Vec<(Version, BoatId, bool)> {
+    let TrackFacts { cx, reports, .. } = forbidden.track;
+    let all = Vec::from_iter(forbidden.versions.keys().copied());
+    let Some(&first) = all.iter().min_by_key(|it| reports.forbidden_since(**it).unwrap_or(Time::NEVER))
+    else {
+        return Vec::new();
+    };
+    let new = Vec::from_iter(all.iter().copied().filter(|&it| reports.forbidden_since(it).is_none()));
+    let mut changes = Vec::new();
+    for boat in cx.credentials.roster.ever_enrolled(cx.trust()).map(|it| it.id) {
+        let has_spoken =
+            reports.silence(boat, cx.now).is_some_and(|it| it <= cx.now - reports.confirmations.read_at);
+        let versions = if has_spoken || reports.relayed_after(boat, first).is_some() { &all } else { &new };
+        if !versions.is_empty() {
+            let standing = forbidden.standing_of(boat);
+            let said = versions.iter().map(|&version| (version, boat, standing.has_left(version)));
+            changes.extend(
+                said.filter(|&(version, _, has_left)| has_left != reports.confirmations.has(version, boat)),
+            );
+        }
+    }
+    changes
 }
 
 /// Finds the boats that would not speak again by themselves, though only a later report can clear them.
@@ -220,6 +254,10 @@ pub(crate) fn watch(cx: &Context, name: TrackName, reports: &mut ReportTable) {
     let boats =
         boats.filter(must_be_asked).filter(|&it| !trust.is_revoked(it) && !track.is_cloned(it)).collect();
     let fates = forbidden.versions.iter().map(|(&version, it)| (version, it.fate)).collect();
+    for (version, boat, has_left) in confirmed_lately(&forbidden) {
+        reports.confirmations.set(cx.now, version, boat, has_left);
+    }
+    reports.confirmations.read_at = cx.now;
     reports.note_forbidden(cx.now, fates, boats);
 }
 

@@ -82,6 +82,33 @@ fn later_rollbacks_and_a_restart_clear_nobody() {
     assert_eq!(unreverted(&shore), [1, 3]);
 }
 
+/// Boat 1 is silent from then on, and boat 2 speaks again before it has heard of the later rollback.
+#[test]
+fn nor_does_a_later_rollback_take_back_what_a_boat_has_confirmed() {
+    let third = FLEET.publish(&RELEASE, fleet::one_file(&fleet::noise(3, 2000)));
+    let knows_the_third = |report: &mut Report| {
+        (report.state.running, report.state.newest) = (Some(Version::FACTORY), Version(3))
+    };
+    let mut shore = staged_for_all();
+    assert_eq!(shore.publish(&third), Some(Ok(())));
+    shore.order(Order::Abort(NEW));
+    shore.wait(20);
+    shore.hear([1, 2], knows_the_third);
+    shore.reports.clear();
+    assert_eq!(unreverted(&shore), [3]);
+    assert_eq!(shore.order(Order::Abort(Version(3))), Some(Ok(())));
+    for _ in 0..30 {
+        assert_eq!(unreverted(&shore), [3]);
+        shore.pass_a_second();
+    }
+    shore.hear([2, 3], knows_the_third);
+    assert_eq!(unreverted(&shore), [3]);
+    // An old disk brings the version back.
+    shore.hear([1], |it| (it.state.running, it.state.newest) = (Some(NEW), NEW));
+    shore.hear([1], knows_the_third);
+    assert_eq!(unreverted(&shore), [1, 3]);
+}
+
 #[test]
 fn a_boats_row_does_not_grow_with_rollbacks_and_names_the_newest_version_that_it_may_run() {
     let mut shore = staged_for_all();

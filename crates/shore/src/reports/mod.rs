@@ -6,6 +6,7 @@
 
 mod answers;
 mod boots;
+mod confirmations;
 mod second_shore;
 mod table;
 

@@ -15,7 +15,10 @@ use driftnet_release::{
     BoatId, Epoch, HookFailure, Report, Stamp, State, Verified, Version, verdict::Measurements,
 };
 
-use super::boots::{Boots, Span};
+use super::{
+    boots::{Boots, Span},
+    confirmations::Confirmations,
+};
 use crate::{
     log::Clones,
     timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, READING_DELAY, REPORT_EXPIRY, SERIAL_LEAD},
@@ -58,6 +61,7 @@ pub struct ReportTable {
     forbidden_since: BTreeMap<Version, (Time, Fate)>,
     /// The boats whose last word is too old to clear them of such a version.
     to_ask_again: Vec<BoatId>,
+    pub(crate) confirmations: Confirmations,
     /// The boats that have a clone, according to shore's log.
     clones: Clones,
 }
@@ -177,6 +181,7 @@ impl ReportTable {
             heirs: BTreeSet::new(),
             forbidden_since: BTreeMap::new(),
             to_ask_again: Vec::new(),
+            confirmations: Confirmations::default(),
             clones: Clones::default(),
         }
     }
@@ -346,6 +351,8 @@ impl ReportTable {
             self.forbidden_since.insert(version, (since, fate));
         }
         self.to_ask_again = to_ask_again;
+        self.confirmations
+            .follow(self.forbidden_since.iter().map(|(&version, &(since, _))| (version, since)));
     }
 
     pub(crate) fn forbidden_since(&self, version: Version) -> Option<Time> {
@@ -392,6 +399,7 @@ impl ReportTable {
         for boat in logged.ended_since(&self.clones) {
             self.rows.remove(&boat);
             self.relays.remove(&boat);
+            self.confirmations.forget(boat);
         }
         self.clones.clone_from(logged);
     }
