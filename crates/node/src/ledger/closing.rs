@@ -12,7 +12,7 @@ use driftnet_release::{BitSet, Content, RecordId, Release, ReleaseId, Rotation, 
 
 use super::{Ledger, LedgerError, Ledgers, window::Window};
 
-/// At 37 and 32 bytes each, these leave a rotation well within the largest record.
+/// At 37 and 32 bytes each, these leave a rotation well within the largest record. Only stages in service can pass their limit.
 const MOST_RELEASES: usize = 5000;
 const MOST_STAGES: usize = 2000;
 /// The limit on entries of every kind and of all tracks, which leaves room for the declarations.
@@ -33,13 +33,33 @@ pub enum Withdrawal {
     Unstaged,
 }
 
+/// The least is kept first, whatever its track. Recent releases come before older ones, and every release's widest stage
+/// before any release's second.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Need {
+    /// It is not the widest stage of a release in service. Those are all kept, since an old one could not be staged again.
+    is_spare: bool,
+    is_old: bool,
+    rank: usize,
+    age: usize,
+}
+
 impl Ledgers {
     /// A rotation that keeps each track's releases of this epoch, but for those `withdrawn`, and the widest stages of
     /// the releases that stand. The rotation names the keys in force: replace some, and sign it.
     pub fn closing(&self, withdrawn: impl Fn(TrackName) -> Vec<Withdrawal>) -> Result<Rotation, LedgerError> {
         let mut rotation = self.main().keeping_only_declarations();
-        let most_stages = MOST_STAGES / self.iter().len();
-        self.iter().try_for_each(|it| it.close_into(&mut rotation, &withdrawn(it.track()), most_stages))?;
+        let mut stages = Vec::new();
+        for ledger in self.iter() {
+            stages.extend(ledger.close_into(&mut rotation, &withdrawn(ledger.track()))?);
+        }
+        stages.sort();
+        let in_service = stages.partition_point(|(need, _)| !need.is_spare);
+        rotation.stages.extend(stages.into_iter().take(MOST_STAGES.max(in_service)).map(|(_, id)| id));
+        if rotation.releases.len() + rotation.stages.len() > MOST_IN_ALL {
+            let kept = self.releases().filter(|it| rotation.keeps(it));
+            return Err(LedgerError::TooManyToKeep(kept.count()));
+        }
         let room = MOST_IN_ALL.saturating_sub(rotation.releases.len() + rotation.stages.len());
         self.iter().for_each(|it| it.note_withdrawn(&mut rotation, room / self.iter().len()));
         Ok(rotation)
@@ -54,12 +74,12 @@ impl Ledger {
         Rotation { keys: self.trust().keys(), releases: BTreeSet::new(), stages }
     }
 
+    /// Lists the track's releases, and returns the stages that it would keep.
     fn close_into(
         &self,
         rotation: &mut Rotation,
         withdrawn: &[Withdrawal],
-        most_stages: usize,
-    ) -> Result<(), LedgerError> {
+    ) -> Result<Vec<(Need, RecordId)>, LedgerError> {
         let is_open =
             |release: &Release| release.epoch == self.trust().epoch() && release.version != Version::FACTORY;
         let (mut kept, staged) = (self.releases(), self.staged_and_their_bases());
@@ -77,9 +97,7 @@ impl Ledger {
         }
         let listed: Vec<_> = kept.iter().filter(|release| is_open(release)).collect();
         listed.iter().for_each(|release| rotation.keep(release));
-        rotation.stages.extend(self.stages_to_keep(&kept, most_stages));
-        let is_overfull = rotation.releases.len() + rotation.stages.len() > MOST_IN_ALL;
-        if listed.len() > MOST_RELEASES || is_overfull {
+        if listed.len() > MOST_RELEASES {
             return Err(LedgerError::TooManyToKeep(listed.len()));
         }
         // No later rotation can withdraw what this one keeps, and versions only rise.
@@ -89,7 +107,7 @@ impl Ledger {
             Some(release) => {
                 Err(LedgerError::TooHighToKeep { track: self.track(), version: release.version })
             }
-            None => Ok(()),
+            None => Ok(self.stages_by_need(&kept)),
         }
     }
 
@@ -158,9 +176,7 @@ impl Ledger {
         found
     }
 
-    /// If there are too many, recent releases come first, and every release's widest comes before any release's second.
-    /// Boats may still run an older one, which could not be staged again.
-    fn stages_to_keep(&self, kept: &[&Release], most: usize) -> BTreeSet<RecordId> {
+    fn stages_by_need(&self, kept: &[&Release]) -> Vec<(Need, RecordId)> {
         let window = self.window_of(kept);
         let wanted = kept.iter().filter(|it| window.has(it.version) || !self.is_rolled_back(it));
         let mut stages: BTreeMap<_, Vec<(&Stage, RecordId)>> =
@@ -176,13 +192,23 @@ impl Ledger {
         let width = |stage: &Stage| {
             (stage.retry == 0, stage.boats.as_ref().map_or(usize::MAX, BitSet::len), stage.percent.to_bits())
         };
-        let mut ranked = Vec::new();
-        for mut of_release in stages.into_values().rev() {
+        let (in_service, mut needs) = (self.in_service_among(kept), Vec::new());
+        for (age, ((version, release), mut of_release)) in stages.into_iter().rev().enumerate() {
             of_release.sort_by_cached_key(|(stage, _)| Reverse(width(stage)));
-            ranked.extend(of_release.into_iter().take(STAGES_OF_A_RELEASE).enumerate());
+            needs.extend(of_release.into_iter().take(STAGES_OF_A_RELEASE).enumerate().map(
+                |(rank, (_, id))| {
+                    let is_spare = rank > 0 || !in_service.contains(&release);
+                    (Need { is_spare, is_old: !window.has(version), rank, age }, id)
+                },
+            ));
         }
-        ranked.sort_by_key(|(rank, (stage, _))| (!window.has(stage.version), *rank));
-        ranked.into_iter().take(most).map(|(_, (_, id))| id).collect()
+        needs
+    }
+
+    /// What will be in service once only `kept` stand.
+    fn in_service_among(&self, kept: &[&Release]) -> BTreeSet<ReleaseId> {
+        let kept = BTreeSet::from_iter(kept.iter().map(|release| release.id()));
+        self.service_of(|stage| kept.contains(&stage.release), None).into_iter().map(|(_, id)| id).collect()
     }
 
     /// What will be recent once only `kept` stand. Until then a thief's versions may crowd out every honest one.

@@ -49,7 +49,16 @@ impl Ledger {
 
     /// What would be in service if the ledger had one more stage.
     pub(super) fn service_with(&self, another: Option<&Stage>) -> Vec<(Version, ReleaseId)> {
-        let stages = self.stages.values().flatten().chain(another);
+        self.service_of(|_| true, another)
+    }
+
+    /// The same, if only the stages that `stands` picks were left.
+    pub(super) fn service_of(
+        &self,
+        stands: impl Fn(&Stage) -> bool,
+        another: Option<&Stage>,
+    ) -> Vec<(Version, ReleaseId)> {
+        let stages = self.stages.values().flatten().filter(|stage| stands(stage)).chain(another);
         let mut stages: Vec<_> = stages.filter(|stage| !self.forbids(stage)).collect();
         stages.sort_by_key(|stage| Reverse((stage.version, stage.release)));
         let (mut unserved, mut found, mut older) = (self.unrevoked(), Vec::new(), 0);

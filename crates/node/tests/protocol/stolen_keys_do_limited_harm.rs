@@ -206,6 +206,35 @@ fn a_rotation_can_leave_out_any_number_of_releases_and_twins() {
     );
 }
 
+/// Version 2 is the current model of boat 1, and the later releases are for boat 2.
+#[test]
+fn a_rotation_keeps_the_stage_of_a_version_in_service_however_many_others_there_are() {
+    for (tracks, releases, stages_each) in [(MAX_TRACKS, 66, 2), (0, 140, 16)] {
+        let mut office = Office::new();
+        let mut ledgers = office.ledgers();
+        for track in 0..tracks {
+            let (track, factory) = (format!("track{track}").parse().unwrap(), FLEET.factory.release.model);
+            let founding = Founding { track, boats: Selection::default(), key: None, factory, delta: None };
+            ledgers.insert(Subject::Track(founding).sign(&office.keys.root, ledgers.trust()).unwrap());
+        }
+        let mut stages = Vec::new();
+        for version in 2..=2 + releases {
+            let id = office.publish(version).release.id();
+            for percent in (1..=if version == 2 { 1 } else { stages_each }).map(f64::from) {
+                let boats = Some([if version == 2 { 1 } else { 2 }].into_iter().collect());
+                let stage = Stage { boats, percent, ..Stage::for_all(id, Version(version), Epoch::FIRST) };
+                stages.push(stage.sign(&office.keys.rollout_key, &office.keys.trust).unwrap());
+            }
+        }
+        office.records.iter().chain(&stages).for_each(|record| _ = ledgers.insert(record.clone()));
+        assert_eq!(ledgers.iter().len(), tracks + 1);
+        let rotation = ledgers.closing(|_| Vec::new()).unwrap();
+        let kept = stages.iter().filter(|it| rotation.stages.contains(&it.id)).count();
+        assert!(rotation.stages.contains(&stages[0].id), "with {tracks} tracks");
+        assert_eq!(kept, stages.len().min(2000));
+    }
+}
+
 #[test]
 fn a_retired_rollout_key_has_one_rollback_for_each_old_release_and_cannot_fill_a_disk() {
     let mut office = Office::new();
