@@ -2,7 +2,7 @@
 //! slow and charges for each call. So such a key signs one *warrant* at shore's start, for a key that exists only in shore's
 //! memory, and each list begins with that warrant.
 //!
-//! A warranted key signs lists, checkpoints, pauses and orders about the air, and nothing else. Its warrant ends when the rollout key is replaced.
+//! A warranted key signs lists, checkpoints, postscripts, pauses and orders about the air, and nothing else. Its warrant ends when the rollout key is replaced.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ impl Statement for Warrant {
     type Signer = role::Rollout;
 }
 
-/// A key that may sign missing-report lists, checkpoints, pauses and orders about the air.
+/// A key that may sign missing-report lists, checkpoints, postscripts, pauses and orders about the air.
 #[derive(Clone)]
 pub struct ListKey {
     secret: Secret<role::Rollout>,

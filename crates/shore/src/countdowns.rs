@@ -34,6 +34,10 @@ impl Wait {
 pub(crate) struct Counts(Vec<(Wait, u32)>);
 
 impl Counts {
+    pub fn at_the_end_of(wait: Wait) -> Self {
+        Self(vec![(wait, wait.length_s())])
+    }
+
     /// A hash follows, since a count that rot had raised would end a hold early.
     pub fn encode(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(self).expect("a Vec always has room");

@@ -90,7 +90,7 @@ pub struct Contents {
     /// There is one, and it [is blank](crate::Remembered::is_blank).
     pub second_is_blank: bool,
     /// Shore's newest checkpoint as the data folder has it, and as the second place does. It is not verified.
-    pub shores_checkpoint: [Option<Bytes>; 2],
+    pub shores_checkpoint: [Option<crate::KeptCheckpoint>; 2],
 }
 
 impl Contents {

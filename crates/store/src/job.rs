@@ -111,7 +111,7 @@ pub enum Job {
     /// Brings the second place up to date. Needs no new space, within a reserve.
     SaveSecond(SecondChange),
     /// Replaces shore's checkpoint in one place.
-    SaveCheckpoint(Place, Bytes),
+    SaveCheckpoint(Place, crate::KeptCheckpoint),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
     SpareDelta(SpareDelta),
     /// Copies some blocks of a built version to shore's second place, unless they are sound there.

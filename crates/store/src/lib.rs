@@ -37,7 +37,7 @@ mod versions;
 mod watched;
 
 pub use archive::{Volume, VolumeFile};
-pub use checkpoint_file::{CHECKPOINT, Place};
+pub use checkpoint_file::{CHECKPOINT, KeptCheckpoint, Place};
 pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use durable::HOLDS_ARE_TIMED;

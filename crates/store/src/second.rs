@@ -89,7 +89,7 @@ pub struct Remembered {
     /// This is not the second place that the station last used. Only the driver can tell.
     pub is_another: bool,
     /// Shore's newest checkpoint. It is not verified.
-    pub checkpoint: Option<Bytes>,
+    pub checkpoint: Option<checkpoint_file::KeptCheckpoint>,
 }
 
 impl Remembered {

@@ -68,7 +68,7 @@ fn with_signatures(mut message: Message) -> Message {
         Message::MissingList(statement) | Message::Testimony(statement) | Message::Question(statement) => {
             *statement = signed(statement)
         }
-        Message::Checkpoint(statement) => *statement = signed(statement),
+        Message::Checkpoint(statement) | Message::Postscript(statement) => *statement = signed(statement),
         Message::Pause(bytes) => *bytes = signed(bytes),
         Message::AirOrder(passed) => passed.signed = signed(&passed.signed),
         Message::RollCall(call) => call.echoes.iter_mut().for_each(|echo| *echo = signed(echo)),
@@ -134,7 +134,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::Checkpoint(unsigned(&checkpoint())),
         Message::RollCall(RollCall { challenge: 1, wanted: 3, round: 1, hops: 1, echoes: vec![unsigned(&echo())] }),
-        Message::AirOrder(driftnet_node::wire::PassedOrder { signed: unsigned(&air_order()), lease_s: 600 }),
+        Message::AirOrder(driftnet_node::wire::PassedOrder { signed: unsigned(&air_order()), lease_s: 600, left_s: None }),
         Message::Pause(unsigned(&pause())),
         Message::Challenge(1),
         Message::Testimony(unsigned(

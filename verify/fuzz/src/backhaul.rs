@@ -82,7 +82,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (21u8, 0u8),
         (22u8, true),
         (23u8, 1u8, BoatId(1), 9u64),
-        (24u8, PassedOrder { signed: air_order(), lease_s: 600 }),
+        (24u8, PassedOrder { signed: air_order(), lease_s: 600, left_s: None }),
         (25u8, &pause()[..]),
     ];
     let runs = [vec![23, 2, 1], crate::history::runs()].concat();

@@ -45,13 +45,18 @@ pub fn lines(order: &AirOrderView) -> Vec<String> {
 
 pub(super) fn entry(order: &OrderedAir) -> String {
     let (length, again) = (span(order.length_s.into()), if order.is_repeat { " again" } else { "" });
-    match order.allowance {
+    let what = match order.allowance {
         Allowance::Paused => format!("paused deliveries{again} for {length}"),
         Allowance::Capped(percent) => {
             format!("capped deliveries{again} at {percent}% of the air for {length}")
         }
         Allowance::All => format!("gave deliveries all the air{again} for {length}"),
         Allowance::Usual => format!("resumed deliveries{again}"),
+    };
+    if order.is_heard {
+        format!("the boats tell of an order from before the restore, which {what}")
+    } else {
+        what
     }
 }
 

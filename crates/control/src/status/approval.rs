@@ -5,11 +5,15 @@ use humantime::format_duration;
 
 use super::words;
 
-/// Nothing, unless the rule is on.
+pub const RULE_MAY_BE_LOST: &str = "The rule of two people is off, but shore may have lost it, and no boat has said whether \
+    it was on. Give `driftnet two-people on` or `off`.";
+
+/// Nothing, unless the rule is on or may have been.
 pub fn lines(fleet: &FleetView) -> Vec<String> {
     let waits = |it: &Unapproved| format!("Version {} awaits approval. {}", it.version, about(it));
     let rule = fleet.needs_two_people.then(|| "Each version needs a second person's approval.".into());
-    rule.into_iter().chain(fleet.unapproved.iter().map(waits)).collect()
+    let doubt = fleet.may_have_lost_two_people.then(|| RULE_MAY_BE_LOST.into());
+    rule.into_iter().chain(doubt).chain(fleet.unapproved.iter().map(waits)).collect()
 }
 
 pub fn about(Unapproved { digest, publishers, .. }: &Unapproved) -> String {

@@ -403,6 +403,7 @@ mod tests {
             labelled: Vec::new(),
             audit,
             needs_two_people: false,
+            may_have_lost_two_people: false,
             unapproved: Vec::new(),
             displaced: Vec::new(),
             displaced_since_0_4_0: Vec::new(),

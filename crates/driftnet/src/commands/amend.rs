@@ -22,7 +22,7 @@ use serde_json::json;
 
 use super::{
     Format, carry, certify,
-    fleet::{CatchUp, Fleet},
+    fleet::{AMENDMENTS, CatchUp, Fleet},
     introduced::PublishedFiles,
     shores::ShoreNames,
 };
@@ -140,7 +140,11 @@ impl Rotate {
         }
         let live: Vec<_> = fleet.ledgers.iter().flat_map(Ledger::live).collect();
         lines.push(format!("Live versions after the rotation: {}.", versions(&live)));
-        lines.push(fleet.next_step());
+        lines.push(format!(
+            "It takes effect with `driftnet import {}`. Do that at shore, unless shore is lost: the rotation withdraws any \
+             release that came after the export, and only shore is sure to know of one.",
+            fleet.folder.join(AMENDMENTS).display()
+        ));
         format.tell(
             json!({ "keys": made, "track_keys": track_keys, "live": carry::numbers(&live) }),
             lines.join("\n"),

@@ -108,13 +108,15 @@ impl Restore {
         for (track, version) in &paused {
             text += &format!(
                 "\nThe rollout of version {version} is paused, since it may have been stopped after the backup. \
-                 `driftnet rollout {version} resume{}` goes on with it.",
+                 Check its plan, which may have changed too. `driftnet rollout {version} resume{}` goes on with it.",
                 track.flag()
             );
         }
         if Config::load(&file).is_ok_and(|config| config.api.is_some()) {
             text += "\nIts tokens are suspended. Check `driftnet token list`, and then give `driftnet token confirm`.";
         }
+        text += "\nIf the rule of two people was switched on after the backup, it is lost unless a boat tells shore of it. \
+                 `driftnet status` says if none can.";
         if Config::load(&file).is_ok_and(|config| config.backhaul.is_some()) {
             text += "\nIf other shores have kept the shared log, this one takes its orders and tokens from there instead.";
         }

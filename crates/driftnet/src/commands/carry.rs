@@ -13,7 +13,7 @@ use clap::Args;
 use driftnet_control::{
     About, Client,
     bundle::{BundleReader, Inspected},
-    operations::proof::caught_up,
+    operations::proof::{caught_up, doubt_of},
     status::{
         StationStatus,
         words::{self, versions},
@@ -106,6 +106,7 @@ impl Import {
         let rotates = after.trust().epoch() != trust.epoch();
         if rotates && !is_from_a_station {
             ensure_shore_can_sign(&station.about()?, &after)?;
+            warn_if_behind(&station.status()?);
         }
         if self.dry_run {
             let before = station.ledgers()?;
@@ -179,6 +180,19 @@ fn ensure_only_the_named_go(known: &[Release], withdrawn: &[&Release], trust: &T
         versions(&unnamed)
     );
     Ok(())
+}
+
+/// Only a shore that has shown itself to be current knows every release that a rotation would withdraw.
+fn warn_if_behind(station: &StationStatus) {
+    let why = match station.fleet.as_ref().map(doubt_of) {
+        None => "a boat may be behind shore".into(),
+        Some(Some(why)) => why.to_string(),
+        Some(None) => return,
+    };
+    warn(format_args!(
+        "Warning: this station cannot tell all that the rotation withdraws, because {why}. Any release that was published \
+         after the rotation's export is withdrawn, and must be published again."
+    ));
 }
 
 /// A rotation cannot be undone, and a shore without its rollout key can recall nothing.

@@ -34,7 +34,7 @@ use serde_json::json;
 use super::{Format, carry, new_model::NewModel, shores::ShoreNames, signed_here, terminal::busy};
 
 const FACTORY: &str = "factory";
-const AMENDMENTS: &str = "amendments";
+pub(super) const AMENDMENTS: &str = "amendments";
 /// This file counts the amendments and declarations. Their own file is carried about, and may be moved away or come
 /// back older.
 const AMENDED: &str = "amended";

@@ -53,7 +53,9 @@ impl Token {
             }
             Self::List(_) => format.print(&list(&shore)?),
             Self::Confirm(_) => {
-                shore.on_track(TrackName::DEFAULT).order(Order::ConfirmTokens)?;
+                if shore.on_track(TrackName::DEFAULT).order(Order::ConfirmTokens)?.may_have_lost_two_people {
+                    warn(format_args!("Warning: {}", driftnet_control::status::approval::RULE_MAY_BE_LOST));
+                }
                 format.print(&list(&shore)?)
             }
             Self::Revoke { name, .. } => {

@@ -54,3 +54,23 @@ fn after_a_start_an_admins_request_waits_for_a_boat() {
     harbour.start("auk");
     assert!(listing.wait().unwrap().success());
 }
+
+#[test]
+fn a_station_that_may_be_behind_says_so_at_a_backup_and_at_a_rotation() {
+    let mut harbour = with_a_witness();
+    harbour.publish(2);
+    wait_witnessed(&harbour);
+    harbour.at_shore("export records --records-only");
+    assert!(harbour.ok("rotate release --fleet fleet --records records").contains("Do that at shore"));
+    let warns = |harbour: &Harbour, station: &str| {
+        let line = format!("import fleet/amendments --dry-run --config {station}/driftnet.toml");
+        harbour.warnings(&line).contains("cannot tell all that the rotation withdraws")
+    };
+    assert!(warns(&harbour, "auk") && !warns(&harbour, "shore"));
+    assert!(!harbour.warnings("backup current --config shore/driftnet.toml").contains("may lack"));
+
+    ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.start("shore");
+    assert!(harbour.warnings("backup doubtful --config shore/driftnet.toml").contains("may lack"));
+    assert!(warns(&harbour, "shore"));
+}

@@ -168,6 +168,40 @@ fn even_if_the_image_has_since_written_more_entries_than_it_lost() {
     assert!(harbour.is_paused());
 }
 
+/// The boats that answer were away when the pause was given.
+fn outnumber_a_lost_pause() -> (Harbour, Bytes) {
+    let mut harbour = Harbour::new();
+    let stale = harbour.aboard.clone();
+    harbour.lose(Order::Pause(NEW));
+    let witness = std::mem::replace(&mut harbour.aboard, stale.clone()).unwrap();
+    harbour.meet(3, 5);
+    (0..3).for_each(|_| harbour.order(Order::Resume(NEW)));
+    harbour.shore.receive(Message::Checkpoint(stale.unwrap()));
+    harbour.meet(3, 5);
+    assert_eq!(harbour.restores(), 0);
+    (harbour, witness)
+}
+
+#[test]
+fn or_has_signed_more_checkpoints_by_the_time_that_a_witness_returns() {
+    let (mut harbour, witness) = outnumber_a_lost_pause();
+    for _ in 0..3 {
+        harbour.shore.receive(Message::Checkpoint(witness.clone()));
+        harbour.meet(3, 5);
+    }
+    assert!(harbour.is_paused() && harbour.restores() == 1);
+}
+
+/// A known limit: a boat cannot tell which of two checkpoints descends from the other, and keeps the higher number.
+#[test]
+#[should_panic(expected = "it is never found out")]
+fn even_if_that_witness_meets_another_boat_first() {
+    let (mut harbour, witness) = outnumber_a_lost_pause();
+    harbour.aboard = harbour.aboard.take().into_iter().chain([witness]).max_by_key(number);
+    harbour.meet(3, 30);
+    assert!(harbour.is_paused(), "it is never found out");
+}
+
 #[test]
 fn a_revoked_token_gives_no_order_before_the_boats_answer_or_after() {
     let mut harbour = Harbour::new();
@@ -295,6 +329,24 @@ fn a_hold_whose_checkpoint_a_boat_has_kept_is_older_than_any_that_shore_hears_of
     harbour.shore.hear(8..=BOATS, |_| {});
     harbour.meet(3, 10);
     assert_eq!(harbour.own_holds(), 0);
+}
+
+/// No boat has heard the hold, and the replacement's number is ahead of the clock that stopped with shore.
+#[test]
+fn so_is_one_that_shore_gave_before_it_heard_of_a_restore_that_it_lacks() {
+    for (term_id, own_holds) in [(9, 0), (0, 1)] {
+        let mut harbour = Harbour::new();
+        assert_eq!(harbour.shore.order(hold(7, 3600)), Some(Ok(())));
+        harbour.shore.wait(2);
+        harbour.forge(|it| {
+            it.last_entry = Some(EntryMark { term: term_id.min(1), term_id, serial: 1, name: 1 });
+            it.last_hold += 600;
+        });
+        harbour.meet(3, 10);
+        harbour.shore.hear(8..=BOATS, |_| {});
+        harbour.meet(3, 10);
+        assert_eq!(harbour.own_holds(), own_holds);
+    }
 }
 
 /// The operator's next order passes the replacement's number, and so would the end of the old hold.

@@ -182,3 +182,33 @@ fn a_hold_ends_on_time_though_shore_restarts() {
         assert_eq!(hold.left_s(*clock), if left_s == 0 { 0 } else { shown_s });
     }
 }
+
+#[test]
+fn at_the_limit_of_holds_only_an_order_that_adds_one_is_refused() {
+    let mut shore = ShoreAlone::new();
+    let tracks = Vec::from_iter((0..10).map(|it| format!("track{it}").parse::<TrackName>().unwrap()));
+    for &track in &tracks {
+        let factory = FLEET.factory.release.model;
+        let founding = Founding { track, boats: Selection::default(), key: None, factory, delta: None };
+        let record = Subject::Track(founding).sign(&FLEET.root, shore.node.ledger().trust()).unwrap();
+        assert_eq!(shore.submit(&record), Some(Ok(())));
+    }
+    let give = |shore: &mut ShoreAlone, track, number, seconds| {
+        let order =
+            Order::Hold { boats: boat(number), length: Duration::from_secs(seconds), on_every_track: false };
+        let ticket = shore.node.order_as(shore.time(), track, order, None);
+        shore.carry_out();
+        while shore.answers.last().is_none_or(|it| it.0 != ticket) {
+            shore.pass_a_second();
+        }
+        shore.answers.pop().unwrap().1
+    };
+    for &track in &tracks {
+        (1..=BOATS).for_each(|number| give(&mut shore, track, number, 86_400).unwrap());
+    }
+    assert!(give(&mut shore, TrackName::DEFAULT, 1, 600).unwrap_err().contains("at most 2000"));
+    assert_eq!(give(&mut shore, tracks[0], 1, 600), Ok(()));
+    assert_eq!(give(&mut shore, tracks[0], 2, 0), Ok(()));
+    assert_eq!(give(&mut shore, TrackName::DEFAULT, 3, 0), Ok(()));
+    assert_eq!(shore.order(Order::Logs(boat(4))), Some(Ok(())));
+}

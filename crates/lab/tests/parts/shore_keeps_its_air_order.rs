@@ -21,7 +21,7 @@ fn on_the_air(shore: &ShoreAlone) -> AirOrder {
 
 fn hear_from_sea(shore: &mut ShoreAlone, number: u32, allowance: Allowance, left_s: u32) {
     let signed = AirOrder { number, allowance, left_s }.sign(&FLEET.rollout_key, &FLEET.trust);
-    shore.receive(Message::AirOrder(PassedOrder { signed, lease_s: 0 }));
+    shore.receive(Message::AirOrder(PassedOrder { signed, lease_s: 0, left_s: None }));
     shore.wait(3);
 }
 
@@ -139,4 +139,27 @@ fn the_checker_finds_each_way_to_disobey() {
             Vec::from_iter(violations.iter().filter(|it| it.promise == 5).map(|it| it.what.contains(word)));
         assert_eq!(found, if word.is_empty() { vec![] } else { vec![true] }, "{word}: {violations:?}");
     }
+}
+
+#[test]
+fn an_order_that_was_given_out_of_range_outlives_an_older_one_whatever_the_clock_says() {
+    let mut shore = ShoreAlone::new();
+    let number = give(&mut shore, Capped(60), 3600).unwrap().number;
+    shore.wait(100);
+    shore.meet_a_boat();
+    hear_from_sea(&mut shore, number + 30, Paused, 0);
+    assert_eq!(on_the_air(&shore).allowance, Capped(60));
+    assert_eq!(shore.view().alerts, []);
+}
+
+#[test]
+fn an_order_that_the_log_lacks_raises_an_alert_if_it_replaces_shores_own() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([1], |_| {});
+    let number = give(&mut shore, Capped(60), 3600).unwrap().number;
+    shore.wait(100);
+    hear_from_sea(&mut shore, number + 30, Usual, 0);
+    assert_eq!(shore.view().alerts, [driftnet_shore::Alert::AirOrderLost]);
+    give(&mut shore, Capped(60), 3600).unwrap();
+    assert_eq!(shore.view().alerts, []);
 }

@@ -121,3 +121,32 @@ fn a_paused_version_gets_its_stage_back_once_it_is_resumed() {
     settle(&mut shore);
     assert!(stages(&shore) == before && !is_alerted(&shore));
 }
+
+#[test]
+fn a_waiver_and_a_retry_are_signed_again_for_their_own_boats() {
+    let mut shore = shore_with_both_keys();
+    stage(&mut shore, 100.0);
+    for order in
+        [Order::Waive(NEW, names(&[3])), Order::Retry(NEW, names(&[4])), Order::Waive(NEW, names(&[5]))]
+    {
+        assert_eq!(shore.order(order), Some(Ok(())));
+    }
+    hear(&mut shore, &rotation(true));
+    (0..10).for_each(|_| settle(&mut shore));
+    let orders = stages(&shore).into_iter().filter(|it| it.retry > 0);
+    let mut orders =
+        Vec::from_iter(orders.map(|it| (it.is_waiver(), Vec::from_iter(it.boats.unwrap().iter()))));
+    orders.sort();
+    assert_eq!(orders, [(false, vec![4]), (true, vec![3, 5])]);
+    assert!(!is_alerted(&shore));
+}
+
+#[test]
+fn a_waiver_that_is_signed_again_stages_no_boat() {
+    let mut shore = shore_with_both_keys();
+    shore.submit(&FLEET.stage(&RELEASE.release, 100.0));
+    assert_eq!(shore.order(Order::Waive(NEW, names(&[3]))), Some(Ok(())));
+    hear(&mut shore, &rotation(true));
+    settle(&mut shore);
+    assert_eq!(stages(&shore), []);
+}

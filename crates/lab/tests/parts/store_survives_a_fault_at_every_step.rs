@@ -28,8 +28,14 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let rest = vec![
         Job::SaveStarts(TrackName::DEFAULT, 3),
         Job::SaveCountdowns("counted".into()),
-        Job::SaveCheckpoint(Place::Data, "signed".into()),
-        Job::SaveCheckpoint(Place::Data, "signed again".into()),
+        Job::SaveCheckpoint(
+            Place::Data,
+            driftnet_store::KeptCheckpoint { checkpoint: "signed".into(), postscript: None },
+        ),
+        Job::SaveCheckpoint(
+            Place::Data,
+            driftnet_store::KeptCheckpoint { checkpoint: "signed again".into(), postscript: None },
+        ),
         Job::SaveServiceRecord("served".into()),
         Job::SaveServiceRecord("served again".into()),
         Job::SaveMeasurements(TrackName::DEFAULT, "measured".into()),
@@ -177,10 +183,14 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveCountdowns(it) => contents.countdowns.as_ref() == Some(it),
         Job::SaveCheckpoint(_, it) => {
             let saves = begun.iter().filter_map(|job| match job {
-                Job::SaveCheckpoint(_, saved) => Some(saved),
+                Job::SaveCheckpoint(_, saved) => Some(&saved.checkpoint),
                 _ => None,
             });
-            is_it_or_later(it, saves, contents.shores_checkpoint[0].clone())
+            is_it_or_later(
+                &it.checkpoint,
+                saves,
+                contents.shores_checkpoint[0].clone().map(|it| it.checkpoint),
+            )
         }
         Job::SaveServiceRecord(it) => {
             let saves = begun.iter().filter_map(|job| match job {

@@ -1,8 +1,7 @@
-//! Keeps the newest checkpoint in both places. Nothing waits for either, and a place that hangs holds one job.
+//! Keeps the newest checkpoint and postscript in both places. Nothing waits for either, and a place that hangs holds one job.
 
-use bytes::Bytes;
 use driftnet_base::{Time, backoff};
-use driftnet_store::{Contents, Job, Place};
+use driftnet_store::{Contents, Job, KeptCheckpoint, Place};
 
 use super::timers;
 use crate::output::Outputs;
@@ -11,8 +10,8 @@ pub(crate) struct Copies(Vec<Copy>);
 
 struct Copy {
     place: Place,
-    /// What the file holds, or is being given.
-    bytes: Option<Bytes>,
+    /// What the files hold, or are being given.
+    bytes: Option<KeptCheckpoint>,
     is_saving: bool,
     failures: u32,
     retry_at: Time,
@@ -25,7 +24,7 @@ impl Copies {
         Self(places.zip(contents.shores_checkpoint.clone()).map(copy).collect())
     }
 
-    pub fn review(&mut self, now: Time, out: &mut Outputs, newest: &Bytes) {
+    pub fn review(&mut self, now: Time, out: &mut Outputs, newest: &KeptCheckpoint) {
         for copy in &mut self.0 {
             if !copy.is_saving && now >= copy.retry_at && copy.bytes.as_ref() != Some(newest) {
                 (copy.bytes, copy.is_saving) = (Some(newest.clone()), true);

@@ -16,7 +16,7 @@ use super::{Newest, timers};
 use crate::{
     air::{Class, Interfaces, Turn, Turns},
     context::Context,
-    wire::{Message, RollCall},
+    wire::{self, Message, RollCall},
 };
 
 /// The most echoes that a call can ask for. Two captured boats are then not enough.
@@ -210,9 +210,12 @@ impl RollCalls {
             }
             for interface in interfaces.iter_mut() {
                 if call.turns.take(cx, interface, Class::Witness) {
-                    let checkpoint = newest.signed().cloned().map(Message::Checkpoint);
-                    let frame =
-                        Vec::from_iter(checkpoint.into_iter().chain([Message::RollCall(call.message())]));
+                    let mut frame = newest.messages();
+                    frame.push(Message::RollCall(call.message()));
+                    // Only the longest numbers and warrants leave it no room, and it has frames of its own too.
+                    if !wire::fits(&frame) {
+                        frame.retain(|it| !matches!(it, Message::Postscript(_)));
+                    }
                     interface.send(cx, Class::Witness, None, &frame);
                 }
             }

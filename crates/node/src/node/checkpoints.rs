@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use driftnet_base::{Rng, Time};
-use driftnet_release::{BoatId, Checkpoint, Trust};
-use driftnet_store::Contents;
+use driftnet_release::{BoatId, Checkpoint, Postscript, Trust};
+use driftnet_store::{Contents, KeptCheckpoint};
 
 use super::Node;
 use crate::{
@@ -31,7 +31,7 @@ impl Checkpoints {
     ) -> Self {
         let mut rng = Rng::with_seed(!seed);
         let mut newest = Newest::new(id, interfaces, trust, rng.fork());
-        contents.shores_checkpoint.iter().flatten().for_each(|signed| _ = newest.take(now, trust, signed));
+        contents.shores_checkpoint.iter().flatten().for_each(|kept| newest.take_kept(now, trust, kept));
         Self {
             newest,
             copies: Copies::new(now, contents),
@@ -55,14 +55,35 @@ impl Node {
         self.checkpoints.newest.signed()
     }
 
-    /// Whether a boat has said that it holds that checkpoint.
+    /// At shore: the last one that a boat held in place of the newest.
+    pub fn displaced_checkpoint(&self) -> Option<&Checkpoint> {
+        self.checkpoints.newest.displaced()
+    }
+
+    /// The newest postscript, which may be that of an earlier checkpoint.
+    pub fn postscript(&self) -> Option<&Postscript> {
+        self.checkpoints.newest.postscript()
+    }
+
+    pub fn signed_postscript(&self) -> Option<&Bytes> {
+        self.checkpoints.newest.signed_postscript()
+    }
+
+    /// Takes a postscript from a neighbour or a peer.
+    pub fn hear_postscript(&mut self, signed: &Bytes) {
+        if self.checkpoints.newest.take_postscript(self.cx.now, self.ledgers.trust(), signed) {
+            self.review_at = self.cx.now;
+        }
+    }
+
+    /// Whether a boat has said that it holds the newest checkpoint.
     pub fn is_checkpoint_aboard(&self) -> bool {
         self.checkpoints.newest.is_aboard()
     }
 
     /// Takes a checkpoint that this shore has signed, or that the second place held.
-    pub fn keep_checkpoint(&mut self, signed: &Bytes) {
-        self.checkpoints.newest.take(self.cx.now, self.ledgers.trust(), signed);
+    pub fn keep_checkpoint(&mut self, kept: &KeptCheckpoint) {
+        self.checkpoints.newest.take_kept(self.cx.now, self.ledgers.trust(), kept);
         self.review_checkpoints();
     }
 
@@ -112,6 +133,7 @@ impl Node {
     pub(super) fn overhear_for_checkpoints(&mut self, place: usize, from: BoatId, message: &Message) {
         match message {
             Message::Checkpoint(signed) => self.hear_checkpoint_on(place, from, signed),
+            Message::Postscript(signed) => self.hear_postscript(signed),
             Message::RollCall(heard) => self.hear_roll_call(heard),
             Message::Hello(_) => {
                 let heard = self.interfaces.iter().map(|it| it.neighbours.count()).sum();
@@ -138,8 +160,8 @@ impl Node {
         if std::mem::replace(reconnections, self.router.reconnections) != self.router.reconnections {
             newest.speak_soon(self.cx.now);
         }
-        if let Some(signed) = newest.signed().filter(|_| may_save) {
-            copies.review(self.cx.now, &mut self.out, signed);
+        if let Some(kept) = newest.to_keep().filter(|_| may_save) {
+            copies.review(self.cx.now, &mut self.out, &kept);
         }
     }
 }

@@ -106,6 +106,7 @@ fn key_for(message: &Message) -> Key {
         GradientAdvert(_) | Reports(_) | Taken { .. } | MissingList(_) | FloodedReport(_) => Key::Newest,
         Question(_) | Challenge(_) | Testimony(_) | Checkpoint(_) | RollCall(_) => Key::Newest,
         OtherTraffic(_) | AirOrder(_) | Pause(_) => Key::Newest,
+        Postscript(_) => Key::Newest,
         Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
     }
 }

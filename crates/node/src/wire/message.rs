@@ -111,6 +111,8 @@ pub enum Message {
     AirOrder(PassedOrder),
     /// The latest signed [`PauseOrder`](driftnet_release::PauseOrder) that I hold for one release.
     Pause(Bytes),
+    /// The newest signed [`Postscript`](driftnet_release::Postscript) that I hold. It follows a checkpoint.
+    Postscript(Bytes),
 }
 
 impl<M: Protocol> From<M> for Message {
@@ -178,6 +180,13 @@ pub struct PassedOrder {
     pub signed: Bytes,
     /// The seconds for which this edition may still give deliveries all the air.
     pub lease_s: u16,
+    /// The seconds that the order has left at the sender. Releases up to 0.4.0 end the message before this.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_at_the_end")]
+    pub left_s: Option<u32>,
+}
+
+fn unless_at_the_end<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option<u32>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or(None))
 }
 
 /// What the sender knows of the way to one model.

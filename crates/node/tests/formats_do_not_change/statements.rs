@@ -144,6 +144,14 @@ fn every_kind_of_signed_statement() {
         last_boat: 900,
         last_hold: 5,
     };
+    let postscript = Postscript {
+        number: 300,
+        last_entry: mark(9),
+        needs_two_people: Some(true),
+        plans: vec![[1, 2, 3, 4]],
+        revocations: vec![Revocation { entry: 5, token: 6 }],
+        listed_after: mark(2),
+    };
     let echo = Echo { challenge: 300, epoch: Epoch::FIRST, number: 7, licence: "licence".into() };
     let (release, stops) = (ReleaseId(Hash([7; 32])), Stops::AllButStagedBy(verdict::Clock(900)));
     let pause = PauseOrder { track: TrackName::DEFAULT, release, number: 300, stops };
@@ -165,6 +173,7 @@ fn every_kind_of_signed_statement() {
         ),
         ("question", question.sign(&Secret::from_seed([10; 32]), &fleet.trust)),
         ("checkpoint", checkpoint.sign(&fleet.rollout_key, &fleet.trust)),
+        ("postscript", postscript.sign(&fleet.rollout_key, &fleet.trust)),
         ("echo", echo.sign(&auk, &fleet.trust)),
         ("air_order", air_order.sign(&fleet.rollout_key, &fleet.trust)),
         ("report_of_an_air_order", obedient.sign(&auk, &fleet.trust)),

@@ -220,8 +220,13 @@ fn messages() -> Vec<(&'static str, Message)> {
                 }],
             }),
         ),
-        ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600 })),
+        ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600, left_s: None })),
+        (
+            "air_order_with_time_left",
+            Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600, left_s: Some(300) }),
+        ),
         ("pause", Message::Pause("pause".into())),
+        ("postscript", Message::Postscript("postscript".into())),
     ]
 }
 

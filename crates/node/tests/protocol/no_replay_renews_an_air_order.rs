@@ -9,6 +9,7 @@ fn edition(number: u32, allowance: Allowance, left_s: u32) -> PassedOrder {
     PassedOrder {
         signed: AirOrder { number, allowance, left_s }.sign(&FLEET.rollout_key, &FLEET.trust),
         lease_s: 600,
+        left_s: None,
     }
 }
 
@@ -54,6 +55,31 @@ fn a_later_order_replaces_an_earlier_one_and_a_neighbour_with_that_is_told() {
 }
 
 #[test]
+fn an_order_is_passed_on_with_the_time_that_it_has_left() {
+    for (passed_s, is_paused) in [(400, true), (700, false)] {
+        let mut boat = Bench::new();
+        after(&mut boat, &edition(7, Paused, 600));
+        boat.pass(passed_s);
+        let told = boat.restart().node.air_order_to_pass_on().unwrap();
+        let left = after(&mut Bench::new(), &told);
+        assert!(
+            if is_paused { matches!(left, Some((Paused, 150..260))) } else { left.is_none() },
+            "{left:?}"
+        );
+    }
+}
+
+#[test]
+fn a_liar_ends_a_pause_only_until_another_neighbour_tells_of_it() {
+    let told = |left_s| PassedOrder { left_s: Some(left_s), ..edition(7, Paused, 600) };
+    let mut boat = Bench::new();
+    assert_eq!(after(&mut boat, &told(0)), None);
+    assert!(matches!(after(&mut boat, &told(500)), Some((Paused, 490..500))));
+    assert!(matches!(after(&mut boat, &told(0)), Some((Paused, 490..500))));
+    assert!(matches!(after(&mut boat, &told(u32::MAX)), Some((Paused, 580..590))));
+}
+
+#[test]
 fn a_neighbour_can_shorten_a_lease_of_all_the_air_but_not_a_pause() {
     for (allowance, lease_s, lasts_s) in [(All, u16::MAX, 600), (All, 60, 60), (Paused, 0, 3600)] {
         let mut boat = Bench::new();
@@ -80,7 +106,7 @@ fn only_a_sound_order_by_the_rollout_key_in_force_counts() {
     let mut boat = Bench::new();
     let next = Secret::<role::Rollout>::from_seed([4; 32]);
     let by_the_next = AirOrder { number: 1, allowance: Capped(50), left_s: 600 }.sign(&next, &FLEET.trust);
-    let by_the_next = PassedOrder { signed: by_the_next, lease_s: 0 };
+    let by_the_next = PassedOrder { signed: by_the_next, lease_s: 0, left_s: None };
     for unsound in [&by_the_next, &edition(7, Paused, AirOrder::LONGEST_S + 1), &edition(7, Capped(0), 60)] {
         assert_eq!(after(&mut boat, unsound), None);
     }

@@ -80,6 +80,7 @@ impl Troubles {
             signing.lasting_failure().map(|why| Alert::SignerFails(why.into())),
             cx.node.cannot_save().map(|_| Alert::CannotSave),
             track.state.steering.stuck().map(Alert::Stuck),
+            track.state.doubts.guessed.map(Alert::PlanLost),
             cx.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let cannot_sign = signing.failed_last_time() || cx.lacks_rollout_key();

@@ -86,6 +86,8 @@ pub(crate) enum Body {
     AirOrder(PassedOrder),
     /// The latest signed pause or resume that the sender holds for one release. It is sent whenever that changes.
     Pause(Bytes),
+    /// The newest signed postscript that the sender holds. It is sent whenever that changes, and before the checkpoint.
+    Postscript(Bytes),
 }
 
 impl Body {

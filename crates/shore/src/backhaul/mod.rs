@@ -76,8 +76,9 @@ struct Peer {
     takes_reports: bool,
     /// The last missing-report list that crossed the connection.
     missing_list: Bytes,
-    /// The last checkpoint and the last roll call that the peer has been sent.
+    /// The last checkpoint, postscript and roll call that the peer has been sent.
     checkpoint: Bytes,
+    postscript: Bytes,
     roll_call: Option<RollCall>,
     /// The last order about the air that the peer has been sent.
     air_order: Bytes,
@@ -174,6 +175,7 @@ impl Backhaul {
             Body::Digest(digest) => peer.digest = Some(digest),
             Body::Summary(signed) => peer.summaries.handle(signed),
             Body::Checkpoint(signed) => node.hear_checkpoint(from, &signed),
+            Body::Postscript(signed) => node.hear_postscript(&signed),
             Body::RollCall(heard) => node.hear_roll_call(&heard),
             Body::AirOrder(passed) => node.take_air_order(&passed),
             Body::Pause(signed) => node.take_pause(&signed),
@@ -268,6 +270,7 @@ impl Peer {
         if self.digest_sent.replace(digest) != Some(digest) {
             // The peer may have lacked the keys for the last checkpoint or order, until these records came.
             self.checkpoint.clear();
+            self.postscript.clear();
             self.air_order.clear();
             self.pauses.clear();
             out.send(id, Body::Digest(digest));
@@ -277,6 +280,10 @@ impl Peer {
         {
             self.missing_list = list.clone();
             out.send(id, Body::MissingList(list.clone()));
+        }
+        if let Some(signed) = node.signed_postscript().filter(|&it| *it != self.postscript) {
+            self.postscript = signed.clone();
+            out.send(id, Body::Postscript(signed.clone()));
         }
         if let Some(signed) = node.signed_checkpoint().filter(|&it| *it != self.checkpoint) {
             self.checkpoint = signed.clone();

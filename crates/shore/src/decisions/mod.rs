@@ -131,7 +131,7 @@ impl<'a> Decider<'a> {
             Order::Air { allowance, length } => enter(air_orders::order(track.cx, allowance, length)?),
             Order::MakeToken { name, role, hash } => enter(tokens::make(state, name, role, hash)?),
             Order::RevokeToken(name) => enter(tokens::revoke(state, name)?),
-            Order::ConfirmTokens => enter(tokens::confirm(state)?),
+            Order::ConfirmTokens => enter(tokens::confirm(track.cx)?),
             Order::ResolveClone(name) => enter(alerts::resolve_clone(track.cx, name)?),
             Order::Vouch => Decision::WaiveProof,
             Order::RequireTwoPeople(is_required) => enter(AuditAction::TwoPeople { is_required }),

@@ -3,17 +3,24 @@
 //! A revocation only takes rights away. So, like a rollback, it waits for neither a disk nor a majority.
 
 use crate::{
+    context::Context,
     log::{AuditAction, State},
     orders::{Refusal, Role, TokenHash},
+    recovery::has_lost_revocation_of,
 };
 
 const MOST_TOKENS: usize = 100;
 const LONGEST_NAME: usize = 48;
 
-pub(super) fn confirm(state: &State) -> Result<AuditAction, Refusal> {
-    let hashes = state.tokens.suspended();
+/// A token that the boats know to have been revoked stays suspended.
+pub(super) fn confirm(cx: &Context) -> Result<AuditAction, Refusal> {
+    let name = |hash: &TokenHash| &cx.state.tokens.valid[hash].name;
+    let (revoked, hashes): (Vec<_>, Vec<_>) =
+        cx.state.tokens.suspended().into_iter().partition(|it| has_lost_revocation_of(cx, name(it)));
     if hashes.is_empty() {
-        return Err(Refusal::NoSuspendedToken);
+        return Err(revoked
+            .first()
+            .map_or(Refusal::NoSuspendedToken, |it| Refusal::WasRevoked(name(it).clone())));
     }
     Ok(AuditAction::TokensConfirmed { hashes })
 }

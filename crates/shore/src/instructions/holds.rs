@@ -19,6 +19,10 @@ use crate::{
     view::{HoldOrder, HoldView},
 };
 
+/// Bounds the snapshots of shore's state. Ends of holds and requests for logs are never refused, and each replaces its boats'
+/// earlier ones, so the fleet's size bounds those.
+const MOST_STANDING: usize = 2000;
+
 /// `only_on` is the one track that the hold is for, if it is not for all.
 pub(crate) fn hold(
     track: TrackFacts,
@@ -34,7 +38,13 @@ pub(crate) fn hold(
         since: date_of_an_order(track.cx),
         length_s: length.as_secs_f64().ceil() as u32,
     };
-    Ok(AuditAction::Held { whom: whom.to_string(), hold, boats: addressed(track, whom)? })
+    let (boats, instructions) = (addressed(track, whom)?, &track.cx.state.instructions);
+    let (before, after) = (instructions.all_holds().count(), instructions.holds_after(hold, &boats));
+    let is_for_all = whom.names.is_empty() && whom.labels.is_everyone();
+    if after > before.max(MOST_STANDING) && hold.length_s > 0 && !is_for_all {
+        return Err(Refusal::TooManyInstructions(MOST_STANDING));
+    }
+    Ok(AuditAction::Held { whom: whom.to_string(), hold, boats })
 }
 
 impl Holds {

@@ -35,8 +35,6 @@ use crate::{
 
 /// Instructions take at most this many bytes of a list.
 const MOST_BYTES: usize = 400;
-/// Bounds the snapshots of shore's state.
-const MOST_STANDING: usize = 2000;
 
 pub(crate) fn ask_for_logs(track: TrackFacts, whom: &Addressees) -> Result<AuditAction, Refusal> {
     let (boats, clock) = (addressed(track, whom)?, date_of_an_order(track.cx));
@@ -46,12 +44,6 @@ pub(crate) fn ask_for_logs(track: TrackFacts, whom: &Addressees) -> Result<Audit
 fn addressed(track: TrackFacts, Addressees { names, labels }: &Addressees) -> Result<BitSet, Refusal> {
     let ledger = track.ledger;
     let mut roster = track.roster();
-    // An order for every boat replaces the others, so it is always taken.
-    if track.cx.state.instructions.standing.len() >= MOST_STANDING
-        && !(names.is_empty() && labels.is_everyone())
-    {
-        return Err(Refusal::TooManyInstructions(MOST_STANDING));
-    }
     if names.is_empty() {
         roster.boats.retain(|boat| ledger.trust().selects(labels, boat.id));
         ledger.trust().check_selection(labels, &roster)?;

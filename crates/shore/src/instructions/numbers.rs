@@ -11,6 +11,7 @@
 //! | Is in a shared log, which has every later order too | Yes |
 //! | Has the very same number | Yes |
 //! | Was in a checkpoint that a boat had kept by then | No |
+//! | Was given before shore heard of a restore that its log lacks, as a replacement's would be | No |
 //! | Was given while shore was catching up after a restore | Yes |
 //! | Ends a hold | No |
 //! | Any other | Only if its number was ahead of the clock, as no later order's need be |
@@ -40,6 +41,8 @@ pub(crate) struct Holds {
     witnessed: u32,
     /// The last number that the log had while shore was catching up after a restore.
     last_while_behind: u32,
+    /// The last number that the log had when shore heard of a restore that it lacks, and the term of that.
+    replaced: (u32, u32),
     /// The highest number that the fleet has seen, of an order that the log lacks.
     lost: Sighting,
     first_words: BTreeMap<(TrackName, BoatId), FirstWord>,
@@ -68,6 +71,7 @@ impl Default for Holds {
             found: (0, Epoch::FIRST),
             witnessed: 0,
             last_while_behind: 0,
+            replaced: (0, 0),
             lost: Sighting::default(),
             first_words: BTreeMap::new(),
         }
@@ -77,6 +81,11 @@ impl Default for Holds {
 impl Holds {
     /// The fleet has seen the hold with this number, by the word of a checkpoint that `is_in_log`, or that the log lacks.
     pub fn note_number(&mut self, cx: &Context, number: u32, is_in_log: bool) {
+        let term = cx.node.checkpoint().and_then(|it| it.last_entry).map_or(0, |it| it.term_id);
+        if ![0, self.replaced.1].contains(&term) && cx.log.entries().iter().all(|it| it.basis.term.id != term)
+        {
+            self.replaced = (cx.state.instructions.last_number(), term);
+        }
         if (!is_in_log || number > cx.state.instructions.last_number())
             && is_credible(cx, number)
             && number > self.lost.number
@@ -175,7 +184,9 @@ impl Holds {
         let was_behind = number <= self.last_while_behind && !is_from_a_backup(cx, own);
         let looks_older = was_behind || own.hold.length_s > 0 && other.was_ahead_of_the_clock;
         self.is_of_this_run(own)
-            && (!cx.stands_alone() || other.number == number || number > other.witnessed && looks_older)
+            && (!cx.stands_alone()
+                || other.number == number
+                || number > other.witnessed.max(self.replaced.0) && looks_older)
     }
 
     /// The boat's report, unless the boat may since have taken a higher number than this hold's, that the log lacks.

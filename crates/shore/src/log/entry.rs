@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{Allowance, BitSet, BoatId, Content, Hold, PauseOrder, TrackName, Version};
+use driftnet_release::{Allowance, BitSet, BoatId, Content, Epoch, Hold, PauseOrder, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Counted, EntryId, OwnStage, Position, Runners, Sharing, State, Term};
+use super::{Counted, EntryId, OwnOrder, OwnStage, Position, Runners, Sharing, State, Term};
 use crate::{
     countdowns::Wait,
     delivery::Timing,
@@ -76,9 +76,19 @@ pub struct Basis {
     /// With a restore: the tokens that were made before it await the operator's word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) suspends_tokens: bool,
-    /// With a restore, or its end: the name of the last entry that the newest checkpoint knew, which this log may lack.
+    /// With a restore, its end, an order in between or a heading: the name of the last entry that the newest checkpoint knew.
+    /// This log may lack that entry, and needs no restore for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) passes: Option<u64>,
+    /// A restored shore has drawn this from what the boats hold, and would do so again. So it is no order.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_recovered: bool,
+    /// With the end of a restore: no boat could say whether the rule of two people was on.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) doubts_the_rule: bool,
+    /// With a rotation: it has voided the boats' checkpoints before this shore could compare its log with them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) hides_checkpoints: bool,
     /// With an entry that a restore must overrule: the restores that its writer knew. Its place in the log cannot tell,
     /// since a restored shore does not know how far the log had come.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -98,6 +108,9 @@ pub struct Basis {
     /// With any stage that a shore of this log has signed, unless it orders a retry.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) own_stage: Option<Box<OwnStage>>,
+    /// With a retry or a waiver that a shore of this log has signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) own_order: Option<Box<OwnOrder>>,
     /// With a stage or a declaration: who ran each track that is only for some labels.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) runners: Vec<Runners>,
@@ -250,6 +263,12 @@ pub struct OrderedAir {
     /// Shore has given the operator's order again by itself, since its number was used up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repeat: bool,
+    /// A restored shore has had the order from the boats. Its length is what was left of it then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_heard: bool,
+    /// The keys that were in force. Releases up to 0.4.0 did not note them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<Epoch>,
 }
 
 impl OrderedAir {

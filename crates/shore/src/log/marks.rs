@@ -2,7 +2,7 @@
 
 use driftnet_release::{Checkpoint, EntryMark};
 
-use super::{AuditAction, Author, Entry, LocalLog, Position};
+use super::{AuditAction, Entry, LocalLog, Position};
 
 impl Entry {
     pub(crate) fn mark(&self) -> EntryMark {
@@ -10,42 +10,61 @@ impl Entry {
         EntryMark { term, term_id, serial, name: self.name().0 }
     }
 
-    /// Whether shore could do harm for lack of this entry. It draws its conclusions again, and the boats bring back the
-    /// records that it only heard.
+    /// Whether shore could do harm for lack of this entry.
     fn must_not_be_lost(&self) -> bool {
+        !self.basis.is_recovered
+            && !matches!(self.action, AuditAction::OrderedAir(order) if order.is_heard)
+            && self.action.order_kind().is_some_and(|it| it.properties().needs_checkpoint)
+    }
+
+    pub(super) fn is_heading_of_an_earlier_release(&self) -> bool {
+        self.basis.snapshot.as_ref().is_some_and(|it| it.is_of_an_earlier_release())
+    }
+
+    /// Whether the operator has lifted one of the cautions that a restore brings.
+    pub(crate) fn lifts_a_caution(&self) -> bool {
         use AuditAction::*;
-        match self.action {
-            Published { by }
-            | Staged { by, .. }
-            | RolledBack { by }
-            | Retried { by, .. }
-            | Waived { by, .. } => {
-                matches!(by, Author::Operator | Author::Shore)
-            }
-            Amended { by, .. } | Declared { by, .. } => by == Author::Operator,
-            Began(_) | Paused | Resumed | Held { .. } | TwoPeople { .. } => true,
-            TokenMade { .. } | TokenRevoked { .. } | TokensConfirmed { .. } => true,
-            _ => false,
-        }
+        !self.basis.is_recovered
+            && matches!(
+                self.action,
+                Began(_) | Resumed | TokensConfirmed { .. } | TwoPeople { is_required: false }
+            )
     }
 }
 
 impl LocalLog {
-    /// An entry that is older than this volume cannot be looked up, and the volume's heading stands for it.
+    /// An entry that is older than this volume cannot be looked up, so the volume's heading stands for those of its own term.
+    /// Terms count restores along one line of copies, and say nothing of another line.
     pub fn has(&self, mark: EntryMark) -> bool {
         let at = Position { term: mark.term, term_id: mark.term_id, serial: mark.serial };
-        let heading = self.entries().first().filter(|first| first.basis.snapshot.is_some());
-        heading.is_some_and(|it| at < it.position())
-            || self.with_the_void().any(|it| it.mark().name == mark.name)
+        let stands_for_it = |it: &Entry| {
+            at < it.position() && (it.basis.term.id == mark.term_id || it.is_heading_of_an_earlier_release())
+        };
+        self.first_heading().is_some_and(stands_for_it) || self.has_named(mark.name)
     }
 
-    /// Whether the log has the checkpoint's last entry, or else tells that shore has lost what came up to it.
+    pub fn has_named(&self, name: u64) -> bool {
+        self.with_the_void().any(|it| it.mark().name == name)
+    }
+
+    /// Whether the log has the checkpoint's last entry, or else tells that shore had heard this very checkpoint.
     pub fn accounts_for(&self, checkpoint: &Checkpoint) -> bool {
         let Some(last) = checkpoint.last_entry else { return true };
-        let passes = |it: &Entry| {
-            it.basis.passes == Some(last.name) || it.suspends_tokens() && it.basis.term.number > last.term
-        };
-        self.entries().iter().any(passes) || self.has(last)
+        // A lone shore notes the newest checkpoint in each heading, so no number of later entries hides an old copy.
+        let is_exact =
+            self.first_heading().is_some_and(|it| !it.was_shared() && !it.is_heading_of_an_earlier_release());
+        self.entries().iter().any(|it| it.basis.passes == Some(last.name))
+            || if is_exact { self.has_named(last.name) } else { self.has(last) }
+    }
+
+    /// The heading that stands for the archived entries, if there are any.
+    pub fn first_heading(&self) -> Option<&Entry> {
+        self.entries().first().filter(|first| first.basis.snapshot.is_some())
+    }
+
+    /// The entries since the last restore, newest first.
+    pub fn since_restore(&self) -> impl Iterator<Item = &Entry> {
+        self.entries().iter().rev().take_while(|it| it.action != AuditAction::Restored)
     }
 
     /// Whether an order has been entered since this entry, and since the last restore.

@@ -19,7 +19,9 @@ mod volumes;
 use driftnet_node::Ticket;
 use driftnet_release::{Record, Verified};
 
-pub(crate) use self::state::{Clones, Counted, Exposures, OwnStage, Parting, Runners, StandingHold};
+pub(crate) use self::state::{
+    Clones, Counted, Exposures, OwnOrder, OwnStage, Parting, Runners, StandingHold,
+};
 pub use self::{
     entry::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack, OrderedAir},
     state::{History, PastRollback, Token},

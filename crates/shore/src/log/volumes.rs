@@ -9,7 +9,7 @@ use bytes::Bytes;
 use driftnet_base::Time;
 use driftnet_store::{Volume, VolumeFile};
 
-use super::{AuditAction, Entry, Heading, LocalLog, State};
+use super::{AuditAction, Entry, Heading, LocalLog, Position, State};
 use crate::timers::{ARCHIVE_RETRY_INTERVAL, JUDGE_INTERVAL};
 
 /// Entries in a volume, unless more came at once.
@@ -26,6 +26,8 @@ pub(crate) struct Volumes {
     copied: BTreeSet<String>,
     /// Notes that are to leave the disk for no file.
     discarded: Vec<Bytes>,
+    /// The last heading of an earlier release that was found to lack nothing.
+    whole_heading: Option<Position>,
 }
 
 /// What is on its way to a file.
@@ -43,6 +45,7 @@ impl Volumes {
             copy: None,
             copied: BTreeSet::new(),
             discarded: Vec::new(),
+            whole_heading: None,
         }
     }
 
@@ -65,16 +68,21 @@ impl Volumes {
     }
 
     /// The heading of a new volume, if the newest is full. One is also due before the oldest volume is archived, if that
-    /// holds an entry which came too late for the snapshots that follow it.
-    pub fn heading_due(&self, now: Time, log: &LocalLog, state: &State) -> Option<Heading> {
+    /// holds an entry which came too late for the snapshots that follow it. And one follows any heading in which an earlier
+    /// release has left something out, since a shore that joins later may get no entry from before that.
+    pub fn heading_due(&mut self, now: Time, log: &LocalLog, state: &State) -> Option<Heading> {
         let entries = log.entries();
         let (begins, volume) = headings(entries).next_back().map_or((0, 2), |(at, it)| (at, it.volume + 1));
+        let older = entries.get(begins).filter(|it| it.is_heading_of_an_earlier_release() && it.was_shared());
+        let unchecked = older.map(Entry::position).filter(|&at| self.whole_heading != Some(at));
+        let has_lost_some = unchecked.is_some() && !is_summed_up(entries, begins, state);
+        self.whole_heading = unchecked.filter(|_| !has_lost_some).or(self.whole_heading);
         let would_lose_some = || {
             let oldest =
                 oldest_volume(entries).filter(|_| self.may_archive(now) && begins + 1 < entries.len());
             oldest.is_some_and(|(len, _)| !is_summed_up(entries, len, state))
         };
-        (entries.len() - begins >= VOLUME || would_lose_some()).then(|| Heading {
+        (entries.len() - begins >= VOLUME || has_lost_some || would_lose_some()).then(|| Heading {
             volume,
             oldest_kept: (volume - 1).saturating_sub(self.kept).max(1),
             rollout: state.rollout().cloned(),

@@ -68,9 +68,7 @@ pub enum Refusal {
     BadAirOrderLength,
     #[error("a cap on deliveries is from 20% to 99% of the air; to stop them, pause them")]
     BadCap,
-    #[error(
-        "shore keeps at most {0} separate holds and requests for logs; an order with --all replaces them"
-    )]
+    #[error("shore keeps at most {0} separate holds; name several boats in one order, which replaces theirs")]
     TooManyInstructions(usize),
     #[error("name the boats that the order is for")]
     NobodyToRetry,
@@ -177,6 +175,10 @@ pub enum Refusal {
     TokenSuspended,
     #[error("no token is suspended, so there is nothing to confirm")]
     NoSuspendedToken,
+    #[error(
+        "the boats say that the token {0} was revoked after the backup; give `driftnet token revoke {0}`"
+    )]
+    WasRevoked(String),
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

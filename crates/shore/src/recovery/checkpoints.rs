@@ -3,8 +3,11 @@
 //! | The newest checkpoint | A lone shore | One of several |
 //! |---|---|---|
 //! | Names an entry of the log | Goes on | Goes on |
-//! | Is older than a restore that the log tells of | Goes on | Goes on |
+//! | Was known to a restore that the log tells of | Goes on | Goes on |
 //! | Names an entry that the log lacks | Enters a restore | Reads the shared log, and enters a restore if that lacks it too |
+//!
+//! An old copy that has since given as many orders as it lost has the newest checkpoint itself. So a lone shore also enters a
+//! restore for an older one of its present term, whose entry it lacks.
 //!
 //! Two copies of shore cannot restore each other for ever. A restore is no order, so it brings no checkpoint. And while a
 //! shore hears the other, it only refuses what needs proof.
@@ -12,8 +15,9 @@
 use bytes::Bytes;
 use driftnet_base::Time;
 use driftnet_release::{Checkpoint, ListKey};
+use driftnet_store::KeptCheckpoint;
 
-use super::Recovery;
+use super::{Recovery, lost_plans, postscripts};
 use crate::{
     cluster::Cluster,
     context::Context,
@@ -30,6 +34,8 @@ pub(super) struct Comparison {
     is_in_log: bool,
     /// It is not, and no restore under way explains that.
     lacks_an_entry: bool,
+    /// It is not, and the restore under way explains that.
+    is_excused: bool,
     lacks_a_revocation: bool,
     has_later_orders: bool,
     /// One of several shores has read all of their log since, and still lacks the entry.
@@ -37,9 +43,10 @@ pub(super) struct Comparison {
 }
 
 impl Recovery {
-    /// Whether the log lacks the entry that the newest checkpoint names, and no restore under way explains that.
+    /// Whether the log lacks the entry that the newest checkpoint names, and no restore under way explains that. Or
+    /// whether shore has had another reason to think so.
     pub fn lacks_an_entry(&self) -> bool {
-        self.comparison.lacks_an_entry
+        self.comparison.lacks_an_entry || self.owes_a_restore
     }
 
     /// Call while the log lacks an entry. Returns whether shore must enter a restore for that now.
@@ -57,6 +64,7 @@ impl Recovery {
 
     /// Call whenever the node may have heard a checkpoint, before anything is decided.
     pub fn compare_with_checkpoint(&mut self, cx: &Context, cluster: Option<&mut Cluster>) {
+        self.compare_with_displaced(cx);
         let (last, signed) = (&self.comparison, cx.node.signed_checkpoint());
         let is_new = last.of.1.as_ref() != signed;
         if !is_new && last.of.0 == cx.revision() {
@@ -64,12 +72,17 @@ impl Recovery {
         }
         let newest = cx.node.checkpoint();
         let is_in_log = newest.is_none_or(|it| cx.log.accounts_for(it));
-        let lacking = newest.filter(|it| !is_in_log && !is_catching_up_with(cx, it));
+        let was_excused = !is_new && last.is_excused;
+        let is_excused = !is_in_log
+            && newest.is_some_and(|it| is_catching_up_with(cx, it))
+            && (was_excused || !self.has_lifted_a_caution_unheard(cx));
+        let lacking = newest.filter(|_| !is_in_log && !is_excused);
         self.comparison = Comparison {
             of: (cx.revision(), signed.cloned()),
             heard_at: if is_new { cx.now } else { last.heard_at },
             is_in_log,
             lacks_an_entry: lacking.is_some(),
+            is_excused,
             lacks_a_revocation: lacking.and_then(|it| it.last_revocation).is_some_and(|it| !cx.log.has(it)),
             has_later_orders: cx.log.has_orders_after(newest.and_then(|it| it.last_entry)),
             is_lost: last.is_lost && lacking.is_some(),
@@ -77,6 +90,37 @@ impl Recovery {
         if let Some(cluster) = cluster.filter(|_| is_new && self.lacks_an_entry()) {
             cluster.read_now();
         }
+    }
+
+    fn compare_with_displaced(&mut self, cx: &Context) {
+        let mark = cx.node.displaced_checkpoint().and_then(|it| it.last_entry);
+        let is_ready = cx.stands_alone() && !self.awaits_second_place(cx);
+        if let Some(mark) = mark.filter(|&it| is_ready && self.displaced.replace(it) != Some(it)) {
+            let is_of_this_term = cx.log.entries().last().is_some_and(|it| it.basis.term.id == mark.term_id);
+            self.owes_a_restore |= is_of_this_term && !cx.log.has(mark) && !cx.second_shore.is_running();
+        }
+    }
+
+    /// Whether the operator has undone some of the restore under way, and did not know what the boats may yet bring. That
+    /// may have been a rehearsal, long before the orders that the log lacks.
+    pub(super) fn has_lifted_a_caution_unheard(&self, cx: &Context) -> bool {
+        let is_of_this_run = |it: &Entry| Some(it.position()) > self.last_at_start;
+        let is_too_early = |it: &Entry| !(self.witnesses.are_on_their_way() && is_of_this_run(it));
+        cx.stands_alone() && cx.log.since_restore().any(|it| it.lifts_a_caution() && is_too_early(it))
+    }
+
+    /// Notes in an entry what shore knows of the boats' checkpoint.
+    pub fn add_basis(&self, cx: &Context, entry: &mut Entry) {
+        let Comparison { is_in_log, is_excused, .. } = self.comparison;
+        let passes = match entry.action {
+            AuditAction::CaughtUp => {
+                entry.basis.doubts_the_rule = postscripts::rule_of_two_people(cx, self).is_none();
+                true
+            }
+            AuditAction::Heading(_) => is_in_log,
+            _ => is_excused && entry.lifts_a_caution(),
+        };
+        entry.basis.passes = entry_to_pass(cx).filter(|_| passes);
     }
 
     /// The number of the last hold in the newest checkpoint, and whether the log has that checkpoint's entry. A shore that
@@ -88,8 +132,8 @@ impl Recovery {
     }
 
     pub fn overtaken(&self, cx: &Context) -> Option<Unproven> {
-        let Comparison { lacks_an_entry, is_lost, .. } = self.comparison;
-        (if cx.stands_alone() { lacks_an_entry } else { is_lost }).then_some(Unproven::Overtaken)
+        (if cx.stands_alone() { self.lacks_an_entry() } else { self.comparison.is_lost })
+            .then_some(Unproven::Overtaken)
     }
 
     pub fn lacks_a_revocation(&self, cx: &Context) -> bool {
@@ -120,7 +164,21 @@ impl Recovery {
         let (trust, newest) = (cx.trust(), cx.node.checkpoint());
         let last_boat = cx.last_boat();
         let is_due = newest.is_none_or(|it| self.comparison.has_later_orders || it.last_boat < last_boat);
-        let Some(key) = is_due.then(|| key(cx)).flatten() else { return };
+        // An earlier release signs no postscript.
+        let lacks_a_postscript = newest.is_some_and(|it| {
+            cx.node.postscript().is_none_or(|held| held.number < it.number)
+                && self.comparison.is_in_log
+                && it.last_entry.is_none_or(|it| cx.log.has(it))
+        });
+        // The boats' postscript must stay until shore has entered all that it tells.
+        let may_replace = || postscripts::lost_order(cx).is_none() && !lost_plans::is_any_changed(cx);
+        let Some(key) = ((is_due || lacks_a_postscript) && may_replace()).then(|| key(cx)).flatten() else {
+            return;
+        };
+        if let Some((newest, signed)) = newest.zip(cx.node.signed_checkpoint()).filter(|_| !is_due) {
+            let postscript = Some(postscripts::postscript_to(cx, self, newest).sign(key, trust));
+            return cx.node.keep_checkpoint(&KeptCheckpoint { checkpoint: signed.clone(), postscript });
+        }
         let newest = newest.cloned().unwrap_or_default();
         // Only a thief uses the numbers up, and they begin again with the next rotation.
         let Some(number) = newest.number.checked_add(1) else { return };
@@ -131,8 +189,8 @@ impl Recovery {
             last_boat: last_boat.max(newest.last_boat),
             last_hold,
         };
-        let signed = checkpoint.sign(key, trust);
-        cx.node.keep_checkpoint(&signed);
+        let postscript = Some(postscripts::postscript_to(cx, self, &checkpoint).sign(key.clone(), trust));
+        cx.node.keep_checkpoint(&KeptCheckpoint { checkpoint: checkpoint.sign(key, trust), postscript });
         let last = cx.log.entries().last().map(|it| &it.action);
         if matches!(last, Some(AuditAction::Paused | AuditAction::TokenRevoked { .. })) {
             self.seek_echo_for_checkpoint(cx);
@@ -148,6 +206,6 @@ fn is_catching_up_with(cx: &Context, checkpoint: &Checkpoint) -> bool {
 }
 
 /// For an entry by which shore owns that it may have lost orders: the last entry that the fleet knows of.
-pub(crate) fn entry_to_pass(cx: &Context) -> Option<u64> {
+pub(super) fn entry_to_pass(cx: &Context) -> Option<u64> {
     Some(cx.node.checkpoint()?.last_entry?.name)
 }

@@ -1,11 +1,13 @@
 //! What shore does while it may know less than it once did.
 //!
 //! Shore's disks may be old, so after every start it signs only rollbacks until it has compared records with a boat.
-//! Boats hold no orders, only a checkpoint that shows whether any is missing. If one may be, shore pauses the rollout, and the
-//! operator resumes it.
+//! Boats hold a checkpoint that shows whether any order is missing, and a postscript with the few that shore must not guess at.
+//! If one may be missing, shore pauses the rollout, and the operator resumes it.
 
 mod bookmark;
 mod checkpoints;
+mod lost_plans;
+mod postscripts;
 mod restore;
 mod second_place;
 
@@ -15,12 +17,14 @@ mod witnesses;
 use std::collections::BTreeSet;
 
 use driftnet_base::Time;
-use driftnet_release::TrackName;
+use driftnet_release::{EntryMark, TrackName};
 use driftnet_store::Contents;
 
 pub use self::{bookmark::Bookmark, restore::notes_of_restore};
 pub(crate) use self::{
-    checkpoints::entry_to_pass, second_place::lost_rollbacks, withdrawals::came_after_the_rollout,
+    postscripts::{has_lost_revocation_of, lost_order},
+    second_place::lost_rollbacks,
+    withdrawals::came_after_the_rollout,
 };
 use crate::{
     context::Context,
@@ -34,6 +38,10 @@ pub(crate) struct Recovery {
     catching_up: restore::CatchingUp,
     comparison: checkpoints::Comparison,
     witnesses: witnesses::Witnesses,
+    /// The entry of the last older checkpoint that shore has compared its log with.
+    displaced: Option<EntryMark>,
+    /// Such a checkpoint has shown a loss, or a rotation has voided all that could have.
+    owes_a_restore: bool,
     /// Since when the second place has gone unread.
     unsure_since: Option<Time>,
     /// Some entries may be missing, so the next one must open a term.
@@ -50,12 +58,15 @@ impl Recovery {
     /// Only a shore that `stands_alone` depends on its second place for its orders.
     pub fn new(now: Time, contents: &Contents, entries: &[Entry], stands_alone: bool) -> Self {
         let is_unsure = stands_alone && contents.second_is_unread;
+        let mut since_restore = entries.iter().rev().take_while(|it| it.action != AuditAction::Restored);
         Self {
             has_met_a_boat: false,
             has_neighbours_since: None,
             catching_up: restore::CatchingUp::default(),
             comparison: checkpoints::Comparison::default(),
             witnesses: witnesses::Witnesses::new(contents, entries, stands_alone),
+            displaced: None,
+            owes_a_restore: stands_alone && since_restore.any(|it| it.basis.hides_checkpoints),
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),

@@ -12,7 +12,7 @@ use driftnet_base::Time;
 
 use driftnet_release::{TrackName, Version};
 
-use super::{Recovery, entry_to_pass};
+use super::{Recovery, checkpoints::entry_to_pass};
 use crate::{
     cluster::Cluster,
     context::{Conclusion, Context, TrackFacts},
@@ -91,6 +91,7 @@ impl Recovery {
             // The past was lost before this run began, so each report since then counts.
             self.note_no_restore(cx.started);
             self.waive_witnesses();
+            self.owes_a_restore = false;
             self.open_term_if_blind(cx);
         }
         let mut entries = entries_of_restore(cx.unix_s(cx.now), cx.newest_version(track), &paused);

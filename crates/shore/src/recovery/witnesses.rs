@@ -5,19 +5,21 @@
 //! - Each stage needs one more echo, since a shore that is resumed from an image of its memory has had no start.
 //!
 //! A boat whose program knows no checkpoints cannot answer. Its report counts instead, once any other has had time to.
+//!
+//! A new rollout key voids every checkpoint. If it comes before the boats' answers, those prove nothing, and shore enters a restore.
 
 use std::collections::BTreeSet;
 
 use driftnet_base::Time;
 use driftnet_node::MOST_ECHOES;
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Content, Public, role};
 use driftnet_store::Contents;
 
 use super::{Recovery, restore::ends_in_a_restore};
 use crate::{
     context::Context,
     findings::Unproven,
-    log::{Author, Entry},
+    log::{AuditAction, Author, Entry},
     timers::{ECHO_LIFETIME, ECHO_TIMEOUT},
 };
 
@@ -36,13 +38,33 @@ pub(super) struct Witnesses {
     has_neighbours: bool,
     /// When shore called the roll for the next stage.
     called_for_a_stage: Option<Time>,
+    /// Whether the boats may hold a checkpoint, as far as shore knew at its start, and the key that must have signed it.
+    expected_under: Option<Public<role::Rollout>>,
+    /// Shore has been out of range of every boat, other than in its first seconds.
+    has_been_alone: bool,
 }
 
 impl Witnesses {
     pub fn new(contents: &Contents, entries: &[Entry], stands_alone: bool) -> Self {
         let had_a_checkpoint = contents.shores_checkpoint.iter().any(Option::is_some);
         let are_needed = stands_alone && had_a_checkpoint && !ends_in_a_restore(entries);
-        Self { are_needed, ..Self::default() }
+        let is_expected = had_a_checkpoint || entries.iter().any(|it| it.action == AuditAction::Restored);
+        let expected_under = (stands_alone && is_expected).then(|| contents.trust.keys().rollout);
+        Self { are_needed, expected_under, ..Self::default() }
+    }
+
+    /// Whether shore has only just started, and the first answer is due at any moment.
+    pub fn are_on_their_way(&self) -> bool {
+        !self.has_been_alone && self.answered.is_empty()
+    }
+
+    fn is_alone(&self, cx: &Context) -> bool {
+        !self.has_neighbours && cx.now - cx.started >= ECHO_TIMEOUT
+    }
+
+    /// Whether enough boats have reported, and any that can answer has had time to.
+    fn have_had_time(&self, now: Time) -> bool {
+        self.reporting_since.is_some_and(|since| now - since >= ECHO_TIMEOUT)
     }
 
     /// The operator has vouched for shore. Or it has entered a restore, which suspends the tokens and needs a stronger proof.
@@ -63,6 +85,7 @@ impl Recovery {
         has_neighbours: bool,
         has_reported: impl Fn(BoatId) -> bool,
     ) {
+        self.witnesses.has_been_alone |= !has_neighbours && self.witnesses.is_alone(cx);
         self.witnesses.has_neighbours = has_neighbours;
         if !cx.stands_alone() || self.witnesses.are_enough {
             return;
@@ -78,7 +101,7 @@ impl Recovery {
         let (now, witnesses) = (cx.now, &mut self.witnesses);
         witnesses.first_heard_at = witnesses.first_heard_at.or((!heard.is_empty()).then_some(now));
         witnesses.reporting_since = witnesses.reporting_since.or((heard.len() >= needed).then_some(now));
-        let has_waited = witnesses.reporting_since.is_some_and(|since| now - since >= ECHO_TIMEOUT);
+        let has_waited = witnesses.have_had_time(now);
         // Until a first boat has answered, the call goes on for the sake of one that is upgraded later.
         witnesses.are_needed &= !has_waited;
         witnesses.are_enough =
@@ -86,6 +109,20 @@ impl Recovery {
         if witnesses.are_enough && witnesses.called_for_a_stage.is_none() {
             cx.node.end_roll_call();
         }
+    }
+
+    /// Takes each record that a lone shore has heard or been handed, with its entry.
+    pub fn note_record(&mut self, cx: &Context, record: &Content, by: Author, entry: &mut Entry) {
+        let Content::Amendment(amendment) = record else { return };
+        let Some(rotation) = amendment.change.rotation() else { return };
+        let witnesses = &self.witnesses;
+        let has_proof = witnesses.are_enough || witnesses.have_had_time(cx.now);
+        // Boats that are in range would have brought the rotation by now, if they had it.
+        let may_be_at_sea = by != Author::Operator || witnesses.are_needed && witnesses.is_alone(cx);
+        let is_restoring = cx.state.branches.awaits_catching_up() && !self.has_lifted_a_caution_unheard(cx);
+        let is_voided = self.witnesses.expected_under.take_if(|it| *it != rotation.keys.rollout).is_some();
+        entry.basis.hides_checkpoints = is_voided && may_be_at_sea && !has_proof && !is_restoring;
+        self.owes_a_restore |= entry.basis.hides_checkpoints;
     }
 
     /// Why shore takes no stage, release or token's order yet.

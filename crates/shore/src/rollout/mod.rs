@@ -15,5 +15,5 @@ pub(crate) use self::{
     settings::{picks_to_note, settings_after, under_way},
     steering::{Move, step_after},
     trials::Judging,
-    voided_stages::own_stage,
+    voided_stages::{own_order, own_stage},
 };

@@ -1,17 +1,17 @@
 //! A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. So shore signs
-//! again each voided stage that its own log shows it signed, if the release stands.
+//! again each voided stage, retry and waiver that its own log shows it signed, if the release stands.
 //!
 //! A stage that shore only heard, or was handed, may be a thief's, and never counts. Nor does one from before
 //! `revoke shore`, since the thief of one shore could write in the log of all.
 
 use driftnet_base::Time;
-use driftnet_release::{Content, Record, RecordId, Release, Stage, Version};
+use driftnet_release::{BoatId, Content, Record, RecordId, Release, Stage, Version};
 
-use super::Judging;
+use super::{Judging, stage_to_retry};
 use crate::{
     context::{Context, TrackFacts},
     findings::Alert,
-    log::OwnStage,
+    log::{OwnOrder, OwnStage},
     timers::STAGE_RETRY_INTERVAL,
 };
 
@@ -48,7 +48,7 @@ impl Judging {
     }
 }
 
-/// Oldest first.
+/// Oldest first, and then the orders to boats that are staged.
 fn voided_stages(track: TrackFacts) -> impl Iterator<Item = (RecordId, Stage)> {
     let ledger = track.ledger;
     let is_missed = move |own: &&OwnStage| {
@@ -58,7 +58,25 @@ fn voided_stages(track: TrackFacts) -> impl Iterator<Item = (RecordId, Stage)> {
             && own.shore == track.cx.node.station_key().public()
     };
     let missed = track.state.own_stages.iter().filter(is_missed);
-    missed.filter_map(|own| Some((own.id, ledger.trust().voided(&own.record)?)))
+    let stages = missed.filter_map(|own| Some((own.id, ledger.trust().voided(&own.record)?)));
+    stages
+        .chain(track.state.own_orders.iter().filter_map(move |own| Some((own.id, voided_order(track, own)?))))
+}
+
+/// The order is drawn up afresh, for the boats that lack it. It must stage no boat, and needs a number of the new epoch.
+fn voided_order(track: TrackFacts, own: &OwnOrder) -> Option<Stage> {
+    let ledger = track.ledger;
+    let release = ledger.live_release(own.version).ok().filter(|it| it.id() == own.release)?;
+    let stands = !own.is_waiver && ledger.record(own.id.into()).is_some();
+    if stands || own.epoch >= ledger.trust().epoch() || own.shore != track.cx.node.station_key().public() {
+        return None;
+    }
+    let lacks_it = |boat| ledger.allows(release, boat) && !(own.is_waiver && ledger.waives(release, boat));
+    let boats = Vec::from_iter(own.boats.iter().map(BoatId).filter(|&boat| lacks_it(boat)));
+    let roster = (!boats.is_empty()).then(|| track.roster())?;
+    let names = Vec::from_iter(boats.into_iter().filter_map(|boat| Some(roster.get(boat)?.name.clone())));
+    let order = stage_to_retry(track, own.version, &names).ok()?;
+    Some(if own.is_waiver { order.into_waiver() } else { order })
 }
 
 /// The newest version whose stages are narrower than the operator had them here. The log lacks the record of a stage
@@ -91,5 +109,19 @@ pub(crate) fn own_stage(cx: &Context, record: &Record) -> Option<Box<OwnStage>> 
         shore: cx.node.station_key().public(),
         is_repeat: earlier.any(|it| (it.release, it.signed_at) == (release, signed_at)),
         record: record.bytes.clone(),
+    }))
+}
+
+/// What the log must keep of a retry or a waiver that shore has just signed.
+pub(crate) fn own_order(cx: &Context, record: &Record) -> Option<Box<OwnOrder>> {
+    let Content::Stage(stage @ Stage { retry: 1.., .. }) = &record.content else { return None };
+    Some(Box::new(OwnOrder {
+        id: record.id,
+        version: stage.version,
+        release: stage.release,
+        epoch: stage.epoch,
+        shore: cx.node.station_key().public(),
+        is_waiver: stage.is_waiver(),
+        boats: stage.boats.clone()?,
     }))
 }

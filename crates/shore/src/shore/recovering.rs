@@ -1,14 +1,14 @@
 //! What shore does on finding that it may know less than it once did. [`recovery`](crate::recovery) has the rules.
 
 use driftnet_node::Ticket;
-use driftnet_release::TrackName;
+use driftnet_release::{TrackName, Version};
 
 use super::Shore;
 use crate::{
     context::Context,
-    log::{AuditAction, Author},
+    log::{AuditAction, Author, Proposal},
     orders::Refusal,
-    recovery::Bookmark,
+    recovery::{self, Bookmark},
 };
 
 impl Shore {
@@ -27,6 +27,7 @@ impl Shore {
         self.holds.review(&self.cx);
         self.review_what_awaits_boats();
         self.recovery.review_neighbours(&self.cx, has_neighbours, in_doubt);
+        self.air_orders.review(&self.cx, self.recovery.has_met_a_boat());
     }
 
     fn review_checkpoint(&mut self) {
@@ -77,15 +78,32 @@ impl Shore {
         if self.conclude(TrackName::DEFAULT, rejoined) {
             return true;
         }
+        if let Some(order) = recovery::lost_order(&self.cx) {
+            self.enter_recovered(TrackName::DEFAULT, self.cx.newest_version(TrackName::DEFAULT), order);
+            return true;
+        }
         let amends: [fn(&mut Self, TrackName) -> bool; _] = [
             Self::repeat_rollback,
             Self::send_committed_stage,
             |shore, track| shore.conclude(track, shore.recovery.withdrawals(shore.facts(track))),
+            Self::replace_lost_plan,
             |shore, track| shore.conclude(track, shore.recovery.pause_unknown_holdback(shore.facts(track))),
             Self::repeat_voided_stage,
         ];
         let tracks = self.tracks.names();
         amends.into_iter().any(|amend| tracks.iter().any(|&track| amend(self, track)))
+    }
+
+    pub(super) fn enter_recovered(&mut self, track: TrackName, version: Version, action: AuditAction) {
+        let mut entry = self.entry(track, (version, action), None);
+        entry.basis.is_recovered = true;
+        self.append(None, Proposal { entry, record: None, ticket: None });
+    }
+
+    /// Makes one entry at a time, since the pause must be in the log before the rollout begins.
+    fn replace_lost_plan(&mut self, track: TrackName) -> bool {
+        let next = self.recovery.replace_lost_plan(self.facts(track));
+        next.map(|(version, action)| self.enter_recovered(track, version, action)).is_some()
     }
 
     /// Returns whether shore has signed a rollback that it owed.

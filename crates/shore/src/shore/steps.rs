@@ -90,9 +90,7 @@ impl Shore {
         } else if self.is_in_charge() {
             let (key, shores) =
                 (self.signing.list_key(&self.cx), self.cluster.as_ref().map_or(1, Cluster::count));
-            if let Some((edition, key)) =
-                air_orders::edition_due(&self.tracks.facts(&self.cx)).zip(key.clone())
-            {
+            if let Some((edition, key)) = air_orders::edition_due(&self.cx).zip(key.clone()) {
                 air_orders::sign(&mut self.cx, edition, key);
             }
             self.lists.sign_if_due(
@@ -108,6 +106,9 @@ impl Shore {
     }
 
     fn count_down(&mut self) {
+        if let Some(counts) = air_orders::count_at_sea(&self.tracks.facts(&self.cx)) {
+            self.cx.counting.merge(self.cx.now, counts);
+        }
         let cx = &mut self.cx;
         let counts = cx.counting.count_down(cx.now, &cx.state, cx.node.ledgers(), &mut cx.out);
         if let Some(counts) = counts.filter(|_| !cx.stands_alone()) {
@@ -281,7 +282,8 @@ impl Shore {
     /// Call only while nothing is being saved, and shore may steer. Returns whether that was due.
     fn give_the_air_order_again(&mut self) -> bool {
         let main = self.facts(TrackName::DEFAULT);
-        let again = self.air_orders.to_give_again(&self.cx).map(|action| main.conclusion(action));
+        let again =
+            self.air_orders.entry_due(&self.tracks.facts(&self.cx)).map(|action| main.conclusion(action));
         self.conclude(TrackName::DEFAULT, again)
     }
 

@@ -110,6 +110,7 @@ impl Shore {
             labelled: labelled(track),
             audit: cx.log.entries().iter().filter(|entry| entry.bears_on(track.name)).cloned().collect(),
             needs_two_people: cx.state.approvals.are_required,
+            may_have_lost_two_people: cx.state.may_have_lost_the_rule(),
             unapproved: approval::awaited(track),
             displaced: Vec::new(),
             displaced_since_0_4_0: Vec::new(),
@@ -124,7 +125,9 @@ impl Shore {
             signing: &self.signing,
             proof: self.proof(),
         };
-        track.troubles.alerts(track.facts(&self.cx), causes, now)
+        let mut alerts = track.troubles.alerts(track.facts(&self.cx), causes, now);
+        alerts.extend(self.air_orders.alert(&self.tracks.facts(&self.cx)));
+        alerts
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{
     cluster::{self, Cluster},
     context::Conclusion,
     log::{AuditAction, Author, Ending, Entry, OrderLog, Proposal, Revision},
-    pauses, recovery, reverts, rollout,
+    pauses, reverts, rollout,
     view::Event,
 };
 
@@ -49,8 +49,9 @@ impl Shore {
     pub(super) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
         let (mut entry, ticket) = (self.entry_for(&record, by, Some(ticket)), Some(ticket));
         entry.basis.own_stage = rollout::own_stage(&self.cx, &record);
+        entry.basis.own_order = rollout::own_order(&self.cx, &record);
         let is_lone_stage = self.cx.stands_alone() && matches!(record.content, Content::Stage(_));
-        if is_lone_stage && by == Author::Shore {
+        if is_lone_stage && by == Author::Shore && entry.basis.own_order.is_none() {
             // A pause must be able to overtake this stage. So the stage stays inside its entry until that is committed,
             // where no restart takes it for a record and sends it.
             entry.basis.stage = Some(record.bytes.clone());
@@ -67,7 +68,8 @@ impl Shore {
         let by = if ticket.is_some() { Author::Operator } else { Author::Elsewhere };
         self.recovery.open_term_if_blind(&mut self.cx);
         let with_note = |record: Verified<Record>| {
-            let entry = self.entry_for(&record, by, ticket);
+            let mut entry = self.entry_for(&record, by, ticket);
+            self.recovery.note_record(&self.cx, &record.content, by, &mut entry);
             (record, self.cx.log.note_for(entry))
         };
         let notes = records.into_iter().map(with_note).collect();
@@ -178,8 +180,8 @@ impl Shore {
             .map(Box::new);
         entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
+        self.recovery.add_basis(cx, &mut entry);
         if entry.action == AuditAction::CaughtUp {
-            entry.basis.passes = recovery::entry_to_pass(cx);
             entry.basis.runners = cx.node.ledgers().iter().filter_map(|it| reverts::missed(cx, it)).collect();
         }
         self.holds.add_basis(cx, &self.tracks.facts(cx), &mut entry);

@@ -19,13 +19,13 @@ use crate::{
     status::words::{list, versions},
 };
 
-/// Says if the other shores may have confirmed what this one lacks. Call before the copy is made.
+/// Says if shore may lack what was confirmed, here or at the other shores. Call before the copy is made.
 pub fn later_orders(config: &Config) -> Option<String> {
-    config.backhaul.as_ref().filter(|backhaul| !backhaul.etcd.is_empty())?;
+    let has_others = config.backhaul.as_ref().is_some_and(|backhaul| !backhaul.etcd.is_empty());
     let shore = Client::new(config).with_patience(Patience::Full).with_timeout(timers::CATCH_UP_TIMEOUT);
     let why = match shore.status() {
         Ok(station) => doubt_of(&station.fleet?)?.to_string(),
-        Err(_) => "this shore does not answer, and the others may have gone on".into(),
+        Err(_) => has_others.then_some("this shore does not answer, and the others may have gone on")?.into(),
     };
     Some(format!("Warning: the backup may lack confirmed releases and orders, because {why}."))
 }

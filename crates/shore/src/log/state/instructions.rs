@@ -61,9 +61,7 @@ impl Instructions {
     pub(super) fn apply(&mut self, entry: &Entry) {
         match &entry.action {
             AuditAction::Held { hold, boats, .. } => {
-                let is_replaced =
-                    |task| matches!(task, Task::Hold(old) if hold.track.is_none() || hold.track == old.track);
-                self.remove(boats, |it| is_replaced(it.task));
+                self.remove_holds_replaced_by(*hold, boats);
                 self.last_number = self.last_number.max(entry.basis.obeyed.unwrap_or(0));
                 let is_forgotten = |number| Some(number) <= entry.basis.forgets_up_to;
                 self.standing
@@ -101,6 +99,21 @@ impl Instructions {
             |task| matches!(task, Task::Hold(it) if clock.saturating_sub(it.since) >= Hold::LONGEST_S);
         self.standing.retain(|it| self.counted.contains_key(&it.number) || !is_long_past(it.task));
         self.standing.extend(Instruction::for_boats(self.last_number, task, boats));
+    }
+
+    /// How many separate holds would stand after this one.
+    pub fn holds_after(&self, hold: Hold, boats: &BitSet) -> usize {
+        let mut after = self.clone();
+        after.remove_holds_replaced_by(hold, boats);
+        after.add(hold.since, Task::Hold(hold), boats);
+        after.all_holds().count()
+    }
+
+    fn remove_holds_replaced_by(&mut self, hold: Hold, boats: &BitSet) {
+        self.remove(
+            boats,
+            |it| matches!(it.task, Task::Hold(old) if hold.track.is_none() || hold.track == old.track),
+        );
     }
 
     fn remove(&mut self, boats: &BitSet, applies: impl Fn(&Instruction) -> bool) {

@@ -7,12 +7,15 @@
 mod approvals;
 mod branches;
 mod clones;
+mod doubts;
 mod exposure;
 mod instructions;
+mod own_orders;
 mod own_stages;
 mod pauses;
 mod releases;
 mod settings;
+mod snapshots;
 mod steering;
 #[cfg(test)]
 mod tests;
@@ -30,13 +33,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::clones::Clones;
 pub(crate) use self::exposure::{Exposures, Parting, Runners};
 pub(crate) use self::instructions::{Counted, StandingHold};
+pub(crate) use self::own_orders::{OwnOrder, OwnOrders};
 pub(crate) use self::own_stages::{OwnStage, OwnStages};
 use self::{
-    approvals::Approvals, branches::Branches, instructions::Instructions, releases::Releases,
-    steering::Steering, tokens::Tokens,
+    approvals::Approvals, branches::Branches, doubts::Doubts, instructions::Instructions, releases::Releases,
+    snapshots::Coverage, steering::Steering, tokens::Tokens,
 };
 pub use self::{releases::PastRollback, tokens::Token};
-use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, OrderedAir, Position, Revision};
+use super::{AuditAction, Author, Changes, Ending, Entry, EntryId, OrderLog, OrderedAir, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
     findings::WithoutFallback,
@@ -48,6 +52,8 @@ use crate::{
 pub(crate) struct State {
     /// How many entries this sums up.
     applied: u64,
+    #[serde(default = "Coverage::unstated")]
+    coverage: Coverage,
     /// The number of the latest amendment that has an entry.
     amendments: u32,
     pub steering: Steering,
@@ -62,7 +68,11 @@ pub(crate) struct State {
     pub stage_to_send: Option<Bytes>,
     #[serde(skip_serializing_if = "OwnStages::is_unused")]
     pub own_stages: OwnStages,
+    #[serde(skip_serializing_if = "OwnOrders::is_unused")]
+    pub own_orders: OwnOrders,
     pub without_fallback: WithoutFallback,
+    #[serde(skip_serializing_if = "Doubts::is_unused")]
+    pub doubts: Doubts,
     /// The last few deliveries, oldest first.
     pub deliveries: Vec<PastDelivery>,
     /// The fields above are the default track's. Each other track has a state of its own here, without `applied`,
@@ -209,6 +219,8 @@ impl State {
         }
         self.steering.apply(entry);
         self.own_stages.apply(entry);
+        self.own_orders.apply(entry);
+        self.doubts.apply(entry);
         // A stage that is only signed again does not show that the fleet has moved on from a recall.
         if entry.basis.own_stage.as_ref().is_none_or(|stage| !stage.is_repeat) {
             self.releases.apply(entry);
@@ -233,6 +245,11 @@ impl State {
             }
             _ => {}
         }
+    }
+
+    /// Whether the rule of two people is off only as far as a restored log knows.
+    pub fn may_have_lost_the_rule(&self) -> bool {
+        self.doubts.rule && !self.approvals.are_required
     }
 
     pub fn rollout(&self) -> Option<&Rollout> {
@@ -263,35 +280,6 @@ impl State {
                 .collect(),
             replaced: self.releases.all().filter_map(|(version, it)| Some((version, it.replaced?))).collect(),
             deliveries: self.deliveries.clone(),
-        }
-    }
-
-    /// A snapshot stands in for entries that are archived or lost. If more entries have been applied than it sums up, then
-    /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
-    fn take_in(&mut self, snapshot: &Self, at: Position) {
-        let steering = self.steering.merged_with(&snapshot.steering);
-        let restores = &self.restores | &snapshot.restores;
-        let air_order = self.air_order.into_iter().chain(snapshot.air_order).max_by_key(|it| it.number);
-        let approvals = self.approvals.merged_with(&snapshot.approvals);
-        let mut tokens = self.tokens.merged_with(&snapshot.tokens, at);
-        // Only a side that knows of every restore can say that a token is not suspended.
-        let informed = [snapshot, &*self].map(|it| (it.restores == restores).then_some(&it.tokens.valid));
-        for (hash, token) in &mut tokens.valid {
-            let known = informed.iter().flatten().find_map(|valid| valid.get(hash));
-            token.is_suspended = known.is_none_or(|it| it.is_suspended);
-        }
-        let merged = |&track: &TrackName| {
-            (track, self.track(track).steering.merged_with(&snapshot.track(track).steering))
-        };
-        let of_tracks: Vec<_> = self.tracks.keys().chain(snapshot.tracks.keys()).map(merged).collect();
-        if snapshot.applied >= self.applied {
-            *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
-        }
-        self.steering = steering;
-        (self.tokens, self.restores, self.air_order) = (tokens, restores, air_order);
-        self.approvals = approvals;
-        for (track, steering) in of_tracks {
-            self.tracks.entry(track).or_default().steering = steering;
         }
     }
 }

@@ -25,6 +25,12 @@ pub(crate) struct OwnStage {
     pub record: Bytes,
 }
 
+impl OwnStage {
+    pub fn repeats(&self, other: &Self) -> bool {
+        (self.release, self.signed_at) == (other.release, other.signed_at)
+    }
+}
+
 /// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OwnStages(Vec<OwnStage>);
@@ -35,7 +41,7 @@ impl OwnStages {
             self.0.retain(|stage| stage.version != entry.version);
         }
         let Some(new) = entry.basis.own_stage.as_deref() else { return };
-        match self.0.iter_mut().find(|old| (old.release, old.signed_at) == (new.release, new.signed_at)) {
+        match self.0.iter_mut().find(|old| new.repeats(old)) {
             Some(old) => *old = new.clone(),
             None => self.0.push(new.clone()),
         }
@@ -48,6 +54,12 @@ impl OwnStages {
     fn forget_one(&mut self) {
         let has_a_later = |&at: &usize| self.0[at + 1..].iter().any(|it| it.release == self.0[at].release);
         self.0.remove((0..self.0.len()).find(has_a_later).unwrap_or(0));
+    }
+
+    /// Call on a snapshot of an earlier release.
+    pub(super) fn keep_what_it_lacks(&mut self, mut own: Self) {
+        own.0.retain(|it| !self.iter().any(|other| other.repeats(it)));
+        self.0.splice(..0, own.0);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &OwnStage> {

@@ -316,7 +316,7 @@ fn by_default_no_volume_is_ever_removed() {
     let mut run = Run::default();
     run.write(2, AuditAction::Heading(Heading { volume: 5000, oldest_kept: 1, rollout: None }));
     (0..500).for_each(|_| run.write(2, AuditAction::Paused));
-    let volumes = Volumes::new(driftnet_node::Retention::SHORE.audit_volumes.get());
+    let mut volumes = Volumes::new(driftnet_node::Retention::SHORE.audit_volumes.get());
     assert_eq!(volumes.heading_due(Time(0), &run.log, &run.state).unwrap().oldest_kept, 1);
 }
 
@@ -358,5 +358,42 @@ fn a_beginning_by_0_2_0_ends_a_pause_only_in_a_log_that_no_later_release_has_wri
         assert_eq!([state.rollout().unwrap().paused, state.steering.is_pause_disputed], [is_upgraded; 2]);
         state.apply(&paused);
         assert!(!state.steering.is_pause_disputed);
+    }
+}
+
+/// What a shore on an earlier release writes of this state.
+fn heading_without(state: &State, unknown: &[&str], serial: u64) -> Entry {
+    let mut fields = serde_json::json!(state);
+    unknown.iter().for_each(|name| _ = fields.as_object_mut().unwrap().remove(*name));
+    let mut entry = Entry { serial, ..Entry::new(0, Version(2), AuditAction::TookIn(Vec::new())) };
+    entry.basis.snapshot = Some(serde_json::from_value(fields).unwrap());
+    entry
+}
+
+#[test]
+fn a_snapshot_of_an_earlier_release_keeps_the_parts_that_it_did_not_know() {
+    let clone = crate::findings::Alert::Cloned { boat: BoatId(7), name: "auk".into() };
+    let actions = [AuditAction::Alerted(clone), AuditAction::Restored, AuditAction::Paused];
+    let entries = (1..).zip(actions).map(|(serial, it)| Entry { serial, ..Entry::new(0, Version(2), it) });
+    let entries = Vec::from_iter(entries);
+    let whole = State::of(&entries);
+    for unknown in [&["coverage", "doubts"][..], &["coverage", "doubts", "clones"]] {
+        // The newer shore has read every entry, or was off for the last.
+        for read in [3, 2] {
+            let state = State::of(&[&entries[..read], &[heading_without(&whole, unknown, 4)]].concat());
+            assert!(state.may_have_lost_the_rule() && state.clones == whole.clones, "{unknown:?} {read}");
+        }
+    }
+}
+
+#[test]
+fn a_shore_that_began_from_such_a_snapshot_takes_a_better_one_and_gives_none() {
+    let mut entries = vec![Entry { serial: 1, ..Entry::new(0, Version(2), AuditAction::Restored) }];
+    entries.push(heading_without(&State::of(&entries), &["coverage", "doubts"], 2));
+    let (whole, joined) = (State::of(&entries), State::of(&entries[1..]));
+    assert!(!joined.may_have_lost_the_rule());
+    for (mut state, other) in [(whole.clone(), &joined), (joined.clone(), &whole)] {
+        state.apply(&heading_without(other, &[], 3));
+        assert!(state.may_have_lost_the_rule());
     }
 }

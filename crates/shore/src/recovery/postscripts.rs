@@ -1,0 +1,99 @@
+//! What shore says in a [`Postscript`], and which orders a restored shore takes back from the one that the boats hold.
+//!
+//! A postscript can only make shore more cautious, since a thief of the rollout key can sign one too.
+
+use driftnet_release::{Checkpoint, Hash, Postscript, Revocation};
+
+use super::{Recovery, lost_plans::name_of_plan};
+use crate::{
+    context::Context,
+    log::{AuditAction, Entry},
+};
+
+pub(super) fn postscript_to(cx: &Context, recovery: &Recovery, checkpoint: &Checkpoint) -> Postscript {
+    let revocation = |entry: &Entry| match &entry.action {
+        AuditAction::TokenRevoked { name, .. } => Some((entry.mark(), name_of_token(name))),
+        _ => None,
+    };
+    let mut latest_first = cx.log.split().0.iter().rev().filter_map(revocation);
+    let lost = Vec::from_iter(lost_revocations(cx).copied());
+    let listed = latest_first.by_ref().take(Postscript::MOST_REVOCATIONS - lost.len());
+    let mut revocations = Vec::from_iter(listed.map(|(mark, token)| Revocation { entry: mark.name, token }));
+    revocations.extend(lost);
+    revocations.reverse();
+    let plans = cx.state.rollouts().map(|(track, rollout)| name_of_plan(track, rollout));
+    Postscript {
+        number: checkpoint.number,
+        last_entry: checkpoint.last_entry,
+        needs_two_people: rule_of_two_people(cx, recovery),
+        plans: plans.take(Postscript::MOST_PLANS).collect(),
+        revocations,
+        listed_after: latest_first.next().map(|(mark, _)| mark).or(cx.log.first_heading().map(Entry::mark)),
+    }
+}
+
+fn name_of_token(name: &str) -> u64 {
+    Hash::of(name.as_bytes()).short()
+}
+
+/// Those that the boats tell of, whose tokens a restore has only suspended. Each new postscript hands them on.
+fn lost_revocations(cx: &Context) -> impl Iterator<Item = &Revocation> {
+    let is_lost = |it: &&Revocation| {
+        let mut tokens = cx.state.tokens.valid.values();
+        tokens.any(|token| token.is_suspended && name_of_token(&token.name) == it.token)
+            && !cx.log.has_named(it.entry)
+    };
+    cx.node.postscript().into_iter().flat_map(|it| &it.revocations).filter(is_lost)
+}
+
+/// Whether the boats say that this suspended token was revoked.
+pub(crate) fn has_lost_revocation_of(cx: &Context, name: &str) -> bool {
+    lost_revocations(cx).any(|it| it.token == name_of_token(name))
+}
+
+/// Whether the rule is on, unless the log may have lost that and no boat can say.
+pub(super) fn rule_of_two_people(cx: &Context, recovery: &Recovery) -> Option<bool> {
+    if !cx.state.may_have_lost_the_rule() {
+        return Some(cx.state.approvals.are_required);
+    }
+    // A checkpoint from shore's own disk is as old as its log.
+    let newest = cx
+        .node
+        .checkpoint()
+        .filter(|_| cx.node.is_checkpoint_aboard() || recovery.has_heard_the_fleet(cx))?;
+    let is_off = match cx.node.postscript().filter(|it| it.belongs_to(newest)) {
+        Some(postscript) => postscript.needs_two_people == Some(false),
+        None => newest.last_entry.is_none_or(|it| cx.log.has(it)),
+    };
+    is_off.then_some(false)
+}
+
+/// The postscript that the fleet holds, if it is from a time that a restore has lost.
+pub(super) fn from_the_lost_time(cx: &Context) -> Option<&Postscript> {
+    let postscript = cx.node.postscript().filter(|_| !cx.state.restores.is_empty())?;
+    postscript.last_entry.is_some_and(|it| !cx.log.has(it)).then_some(postscript)
+}
+
+/// One order that the boats tell of, and that a restore has lost.
+pub(crate) fn lost_order(cx: &Context) -> Option<AuditAction> {
+    let may_be_lost = cx.state.may_have_lost_the_rule();
+    let is_lost = may_be_lost && from_the_lost_time(cx)?.needs_two_people == Some(true);
+    is_lost.then_some(AuditAction::TwoPeople { is_required: true })
+}
+
+impl Recovery {
+    /// Whether the boats say that a token of this name was revoked, by an entry that the log lacks. `None` if they do not
+    /// name every revocation that it lacks.
+    #[allow(dead_code, reason = "a cut-off shore does not ask yet")]
+    pub fn is_revoked_at_sea(&self, cx: &Context, name: &str) -> Option<bool> {
+        let postscript = cx.node.postscript()?;
+        let lacking = || postscript.revocations.iter().filter(|it| !cx.log.has_named(it.entry));
+        if lacking().any(|it| it.token == name_of_token(name)) {
+            return Some(true);
+        }
+        let last = cx.node.checkpoint()?.last_revocation;
+        let names_the_last =
+            last.is_none_or(|it| cx.log.has(it) || lacking().any(|named| named.entry == it.name));
+        (names_the_last && postscript.listed_after.is_none_or(|it| cx.log.has(it))).then_some(false)
+    }
+}

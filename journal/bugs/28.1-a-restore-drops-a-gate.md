@@ -1,0 +1,21 @@
+# 28.1: a restored shore drops a gate, and its advice stages 100%
+
+**Found by** an independent check of suspected faults on real daemons.
+
+**Seen.** A rollout with `--gate` was begun after the backup. The restored shore had its stage and no rollout. `resume` failed and advised
+`rollout 2`, which had lost the gate and staged 100% in the same second.
+
+**Cause.** A signed stage does not say how its rollout goes on. A restore paused only the rollouts that the old log had, and the missing
+settings were filled in with the least cautious values.
+
+**Fix.** A restored shore enters a paused and gated rollout for the version on trial if it did not sign that version's newest stage, unless
+the stage is a finished one of 100%. It does the same if the boats' [postscript](../810-a-postscript-beside-the-checkpoint.md) shows that
+the log's plan was changed later. The alert `plan_lost` stands until the operator acts.
+
+**What is left.** The plan itself is not recovered: its later stages and its holdback are the usual ones until the operator gives them
+again. Boats on 0.4.0 cannot show that a plan in the backup was changed. That rollout is still paused, and `restore` says to check its plan.
+
+**Tests.** `a_stage_whose_plan_is_lost_waits_at_a_gate`, `a_plan_that_the_log_has_and_a_finished_stage_are_left_alone`, and the swarm's
+`through_restores_and_rotations`.
+
+**Cost.** A stage that was given by hand after the backup becomes a rollout too, since nothing tells the two apart.
