@@ -87,6 +87,11 @@ pub enum Happening {
         time: Span,
     },
     Rotate,
+    /// While this is on, the shore is a spare that no boat hears.
+    Rehearsal {
+        is_on: bool,
+    },
+    Inspected(Box<crate::checker::Standing>),
     Vouch,
     Revoke,
     Cut,

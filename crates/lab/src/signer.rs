@@ -28,6 +28,8 @@ pub(crate) struct FleetKeys {
     /// What has been handed to shore, whether or not shore is up to take it.
     ledgers: Ledgers,
     models: BTreeMap<(TrackName, Version), MemoryModel>,
+    /// Whether an export has been taken for the next rotation.
+    pub has_export: bool,
 }
 
 pub struct StationRole {
@@ -58,13 +60,14 @@ impl FleetKeys {
         let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? }.sign(&root, &trust);
         // Shore is given each rollout key ahead of the rotation that brings it in.
         let rotations =
-            scenario.events.iter().filter(|event| matches!(event.action, Action::Rotate {})).count();
+            scenario.events.iter().filter(|event| matches!(event.action, Action::Rotate { .. })).count();
         let rollout_keys = (0..=rotations as u32).map(|n| epoch_key(seed, Epoch(Epoch::FIRST.0 + n)));
         let mut signer = Self {
             seed,
             shore: Credentials::new(rollout_keys.collect(), Roster::verify(&roster, &trust)?),
             roster,
             ledgers: Ledgers::new(trust),
+            has_export: false,
             models: BTreeMap::from([((TrackName::DEFAULT, Version::FACTORY), factory)]),
         };
         signer.declare_tracks(scenario, math)?;
@@ -161,9 +164,14 @@ impl FleetKeys {
         Ok(if via.is_shore() { self.for_shore(record) } else { bundle(record) })
     }
 
-    /// Keeps all that is in `export`, which is shore's ledger.
-    pub fn rotate(&mut self, export: &Ledgers) -> Result<BundlePart> {
+    pub fn take_export(&mut self, export: &Ledgers) {
         export.records().for_each(|record| _ = self.ledgers.insert(record.clone()));
+        self.has_export = true;
+    }
+
+    /// Keeps all that was in the export.
+    pub fn rotate(&mut self) -> Result<BundlePart> {
+        self.has_export = false;
         let (seed, next) = (self.seed, Epoch(self.trust().epoch().0 + 1));
         let keys = Keys {
             root: epoch_key(seed, next).public(),

@@ -79,6 +79,16 @@ fn when_an_old_image_of_shore_is_put_back() {
 }
 
 #[test]
+fn through_restores_and_rotations() {
+    let seeds = swarm::UPKEEP.start..swarm::UPKEEP.start + 60;
+    let drawn = swarm::drawn(seeds.clone()).unwrap();
+    for what in ["rotate", "restore-backup", "swap-disks", "token", "two-people", "waive", "deliveries"] {
+        assert!(drawn.count("events", what) >= 5, "{what}:\n{drawn}");
+    }
+    play(seeds);
+}
+
+#[test]
 fn with_tracks_shores_and_weather_mixed() {
     let seeds = swarm::MIXED..swarm::MIXED + 60;
     let drawn = swarm::drawn(seeds.clone()).unwrap();

@@ -11,6 +11,7 @@ mod holds;
 mod integrity;
 mod log;
 mod moments;
+mod orders;
 mod pauses;
 mod rollback;
 mod second;
@@ -21,13 +22,13 @@ use std::{collections::BTreeSet, fmt};
 use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
-pub use self::approvals::OVERREACH;
 pub(crate) use self::{
     alone::was_alone,
     disk::SAYS_WITHIN,
     log::{Entry, Log, Logs},
     rollback::reverts,
 };
+pub use self::{approvals::OVERREACH, orders::Standing};
 use crate::history::{Line, is_shore, of_track};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +58,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
         tracks.into_iter().flat_map(|track| check_track(track, &of_track(history, track))).collect();
     violations.extend(air_orders::check(history));
     violations.extend(approvals::check(history));
+    violations.extend(orders::check(history));
     violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     violations
 }

@@ -49,6 +49,10 @@ pub enum Tamper {
     /// Put a copy of this boat's data folder in the place of its own.
     CopyData(Station),
     Snapshot,
+    /// Put the snapshot back in both places, and tell the log of that.
+    RestoreBackup,
+    /// Exchange both places with the snapshot.
+    SwapDisks,
     Fill,
     Free,
     /// Give errors for this long.
@@ -65,7 +69,10 @@ impl Tamper {
     pub fn replaces_data(&self) -> bool {
         matches!(
             self,
-            Self::Strike(Mishap::Restore | Mishap::Wipe, None | Some(Site::Data)) | Self::CopyData(_)
+            Self::Strike(Mishap::Restore | Mishap::Wipe, None | Some(Site::Data))
+                | Self::CopyData(_)
+                | Self::RestoreBackup
+                | Self::SwapDisks
         )
     }
 }
@@ -99,7 +106,8 @@ impl Director<'_> {
             return Ok(());
         }
         ensure!(
-            !matches!(tamper, Tamper::Strike(Mishap::Restore, _)) || state.snapshot.is_some(),
+            !matches!(tamper, Tamper::Strike(Mishap::Restore, _) | Tamper::RestoreBackup | Tamper::SwapDisks)
+                || state.snapshot.is_some(),
             "{name} has no snapshot to restore"
         );
         fleet.can(&tamper)?;

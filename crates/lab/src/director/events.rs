@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use driftnet_shore::Plan;
-use driftnet_shore::{Addressees, Order};
+use driftnet_shore::{Addressees, Order, Role, TokenHash};
 
 use super::{
     Director, Fleet, Tamper,
@@ -199,8 +199,8 @@ impl Director<'_> {
                     .stage(given, version, percent, step_back)
                     .map(|()| self.staging_since = Some(now));
             }
-            Action::Rollout { version, ref stages, soak, hold_back, step_back, .. } => {
-                let plan = plan(stages.as_deref(), soak, hold_back, step_back)?;
+            Action::Rollout { version, ref stages, soak, hold_back, gate, step_back, .. } => {
+                let plan = Plan { gate, ..plan(stages.as_deref(), soak, hold_back, step_back)? };
                 let (stages, soak) = (plan.stages.clone(), Span(u64::from(plan.watch.soak_s) * SECOND));
                 let given = self.give(index, fleet)?;
                 fleet.rollout(given, version, plan)?;
@@ -241,8 +241,40 @@ impl Director<'_> {
                 return fleet
                     .instruct(given, Order::Air { allowance, length: Duration::from_micros(time.0) });
             }
-            Action::Rotate {} => {
-                return fleet.rotate(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Rotate));
+            Action::Rotate { ref via } => {
+                let via = via.as_ref().map_or(vec![self.first_shore()], |via| self.select(index, via, fleet));
+                let via = *via.first().context("`via` chose no station")?;
+                return fleet.rotate(via).map(|()| self.record(now, SHORE, Happening::Rotate));
+            }
+            Action::Export {} => return fleet.export(self.first_shore()),
+            Action::Token { ref name, revoke } => {
+                let made = Order::MakeToken {
+                    name: name.clone(),
+                    role: Role::Release,
+                    hash: TokenHash(format!("{index}")),
+                };
+                let given = self.give(index, fleet)?;
+                return fleet.instruct(given, if revoke { Order::RevokeToken(name.clone()) } else { made });
+            }
+            Action::ConfirmTokens {} => {
+                let given = self.give(index, fleet)?;
+                return fleet.instruct(given, Order::ConfirmTokens);
+            }
+            Action::RestoreBackup { .. } | Action::SwapDisks {} => {
+                let is_rehearsal = matches!(action, Action::RestoreBackup { rehearsal: true });
+                self.record(now, SHORE, Happening::Rehearsal { is_on: is_rehearsal });
+                let tamper = if matches!(action, Action::SwapDisks {}) {
+                    Tamper::SwapDisks
+                } else {
+                    Tamper::RestoreBackup
+                };
+                return self.tamper(now, SHORE, (tamper, Happening::Restore { spares_second: false }), fleet);
+            }
+            Action::Inspect {} => {
+                let shore = self.first_shore();
+                return fleet
+                    .inspect(shore)
+                    .map(|it| self.record(now, shore, Happening::Inspected(it.into())));
             }
             Action::Vouch {} => {
                 return fleet.vouch(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Vouch));

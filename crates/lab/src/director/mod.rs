@@ -118,9 +118,19 @@ pub trait Fleet {
     /// Signs a rollback, and hands it to that station alone.
     fn rollback(&mut self, version: Version, via: Station) -> Result<()>;
 
-    /// Replaces the root, release and rollout keys, by way of shore.
+    /// Replaces the root, release and rollout keys, by way of that station.
     fn rotate(&mut self, _via: Station) -> Result<()> {
         bail!("only `sim` can rotate keys")
+    }
+
+    /// Takes the station's records for the next rotation.
+    fn export(&mut self, _from: Station) -> Result<()> {
+        bail!("only `sim` can rotate keys")
+    }
+
+    /// What a shore says of the orders in force.
+    fn inspect(&mut self, _shore: Station) -> Result<crate::checker::Standing> {
+        bail!("only `sim` can inspect a shore")
     }
 
     /// Lets a shore that was restored or replaced go on without the word of most boats.

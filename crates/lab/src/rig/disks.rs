@@ -70,6 +70,9 @@ impl Disks {
         if let Tamper::CopyData(_) = tamper {
             bail!("only `sim` can give a boat another's data folder");
         }
+        if let Tamper::RestoreBackup | Tamper::SwapDisks = tamper {
+            bail!("only `sim` can restore a backup");
+        }
         if let Tamper::Fail(..) = tamper {
             bail!("only `sim` can make a disk fail for a while");
         }
@@ -101,6 +104,8 @@ impl Disks {
             Tamper::Free => volume.map_or(Ok(()), Volume::free),
             Tamper::Fail(..)
             | Tamper::CopyData(_)
+            | Tamper::RestoreBackup
+            | Tamper::SwapDisks
             | Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) => {
                 unreachable!("`can` refused it")
             }

@@ -51,6 +51,8 @@ pub enum Action {
         soak: Option<Span>,
         hold_back: Option<HoldBack>,
         #[serde(default)]
+        gate: bool,
+        #[serde(default)]
         step_back: bool,
         via: Option<Boats>,
         #[serde(default)]
@@ -97,7 +99,26 @@ pub enum Action {
         time: Option<Span>,
         via: Option<Boats>,
     },
-    Rotate {},
+    /// From the last `export` since the last rotation, or else from the records of the station that imports it.
+    Rotate {
+        via: Option<Boats>,
+    },
+    Export {},
+    Token {
+        name: String,
+        #[serde(default)]
+        revoke: bool,
+    },
+    ConfirmTokens {},
+    /// Puts shore's snapshot back as `driftnet restore` would. What follows a `rehearsal` binds nobody, up to `swap-disks`.
+    RestoreBackup {
+        #[serde(default)]
+        rehearsal: bool,
+    },
+    /// Shore starts on its snapshot, and what it had becomes the snapshot.
+    SwapDisks {},
+    /// Every order that shore has confirmed must hold now.
+    Inspect {},
     /// The operator's word that a restored or replaced shore lacks nothing.
     Vouch {},
     Revoke {
@@ -341,7 +362,13 @@ impl Action {
             | Self::Stage { .. }
             | Self::Rollback { .. }
             | Self::Deliveries { .. }
-            | Self::Rotate {}
+            | Self::Rotate { .. }
+            | Self::Export {}
+            | Self::Token { .. }
+            | Self::ConfirmTokens {}
+            | Self::RestoreBackup { .. }
+            | Self::SwapDisks {}
+            | Self::Inspect {}
             | Self::TwoPeople {}
             | Self::Overreach { .. }
             | Self::Vouch {} => None,

@@ -416,10 +416,22 @@ impl Fleet for SimFleet {
     }
 
     fn rotate(&mut self, via: Station) -> Result<()> {
-        let bundle =
-            self.signer.rotate(self.boats[via].ledgers().context("shore is down, and cannot export")?)?;
+        if !self.signer.has_export {
+            self.export(via)?;
+        }
+        let bundle = self.signer.rotate()?;
         self.disturb(via).0.errands.add(Errand::Submit(bundle), None);
         Ok(())
+    }
+
+    fn export(&mut self, from: Station) -> Result<()> {
+        self.signer
+            .take_export(self.boats[from].ledgers().context("the station is down, and cannot export")?);
+        Ok(())
+    }
+
+    fn inspect(&mut self, shore: Station) -> Result<crate::checker::Standing> {
+        self.boats[shore].standing().context("shore is down")
     }
 
     fn vouch(&mut self, via: Station) -> Result<()> {
@@ -479,7 +491,11 @@ impl Fleet for SimFleet {
             let image = self.boats[sister].image(self.now);
             self.boats[station].take_data_folder(&image);
         }
+        let is_a_backup = tamper == Tamper::RestoreBackup;
         self.boats[station].tamper(self.now, tamper, &self.provisioned[station]);
+        if is_a_backup {
+            self.boats[station].mark_restored(&self.world)?;
+        }
         Ok(())
     }
 

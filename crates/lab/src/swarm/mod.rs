@@ -19,6 +19,7 @@ mod radios;
 mod shores;
 mod story;
 mod tracks;
+mod upkeep;
 mod weather;
 mod wide;
 
@@ -72,6 +73,8 @@ pub const MOMENTS: Range<u64> = 400_000_000..500_000_000;
 pub const TWO_PEOPLE: Range<u64> = 450_000_000..MOMENTS.end;
 /// These seeds put an old image of shore back, crossed with tracks, holds and several shores.
 pub const IMAGES: Range<u64> = 600_000_000..650_000_000;
+/// These seeds draw orders of every kind, tokens, real restores and rotations.
+pub const UPKEEP: Range<u64> = 650_000_000..700_000_000;
 /// These seeds also draw further radios, and switch radios off.
 pub const SEVERAL_RADIOS: Range<u64> = 700_000_000..800_000_000;
 /// These seeds draw orders about the air, crossed with several shores, tracks, further radios and other traffic.
@@ -189,6 +192,8 @@ impl Draw {
                 shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
             } else if IMAGES.contains(&seed) || joins("swarm's images", 6) {
                 images::tell(&mut fleet, dice(seed, "swarm's images", 0))
+            } else if UPKEEP.contains(&seed) {
+                upkeep::tell(&mut fleet, dice(seed, "swarm's upkeep", 0))
             } else if LONG.contains(&seed) {
                 history::tell(&mut fleet, dice(seed, "swarm's history", 0))
             } else {

@@ -3,6 +3,7 @@
 mod copies;
 mod gate;
 mod tampering;
+mod upkeep;
 
 use std::{
     collections::BTreeMap,

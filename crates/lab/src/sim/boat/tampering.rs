@@ -15,6 +15,11 @@ use crate::{
 
 impl Boat {
     pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
+        let tamper = match tamper {
+            Tamper::SwapDisks => return self.swap_disks(now, provisioned),
+            Tamper::RestoreBackup => Tamper::Strike(Mishap::Restore, None),
+            other => other,
+        };
         if tamper.replaces_data() {
             self.jot(|notebook, _| notebook.interrupt(now, true));
         }
@@ -42,6 +47,7 @@ impl Boat {
                 .for_each(|place| self.strike(mishap, place, provisioned)),
             // The fleet brings the sister's folder.
             Tamper::CopyData(_) => {}
+            Tamper::SwapDisks | Tamper::RestoreBackup => unreachable!("they were taken apart above"),
             Tamper::Fill | Tamper::Free => {
                 disks.iter().for_each(|disk| disk.set_full(tamper == Tamper::Fill))
             }
