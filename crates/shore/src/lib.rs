@@ -80,7 +80,7 @@ pub use self::{
     orders::{
         Addressees, AfterRotation, Approval, Caller, Course, HeldShare, HoldBack, Named, Order, OrderKind,
         Pick, Picks, Plan, Properties, Refusal, Role, Rollout, Shown, Staging, TokenHash, Turn, Watch,
-        rollback,
+        check_metric_count, rollback,
     },
     recovery::{Bookmark, notes_of_restore},
     reports::Heard,

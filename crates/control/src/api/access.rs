@@ -27,7 +27,6 @@ struct Known {
     is_ready: bool,
     /// See [`Station::awaited_witnesses`](driftnet_shore::Station::awaited_witnesses).
     awaited_witnesses: Option<Unproven>,
-    needs_two_people: bool,
 }
 
 impl Access {
@@ -44,18 +43,6 @@ impl Access {
         if std::mem::replace(&mut self.lock().awaited_witnesses, why).is_some() {
             self.1.notify_all();
         }
-    }
-
-    pub fn set_needs_two_people(&self, is_so: bool) {
-        self.lock().needs_two_people = is_so;
-    }
-
-    /// A stage that was signed elsewhere must be no way around the rule of two people, nor around a role.
-    pub fn why_no_stages(&self, who: &Who) -> Option<&'static str> {
-        if self.lock().needs_two_people {
-            return Some("every stage needs a second person's approval; see `driftnet approve`");
-        }
-        self.permit(who, Some(Role::Release)).err().map(|_| "a stage needs a token with the role release")
     }
 
     /// Blocks until the boats have confirmed that shore lacks no revocation, or an order would have been refused.

@@ -205,10 +205,16 @@ pub struct About {
     pub spoilt_key: Option<String>,
     /// See [`Station::is_fit_for_orders`](driftnet_shore::Station::is_fit_for_orders).
     pub is_fit_for_orders: bool,
+    /// Why the station would refuse stages that this caller hands in, and take the rest of the bundle.
+    #[serde(default)]
+    pub why_no_stages: Option<String>,
+    /// Why it would refuse the whole of a bundle from this caller that changes the fleet's keys, boats, tracks or labels.
+    #[serde(default)]
+    pub why_no_amendments: Option<String>,
 }
 
 impl About {
-    /// All but `is_fit_for_orders`, which only the protocol loop knows.
+    /// All but what depends on the caller or the moment.
     pub fn of(config: &Config, is_shore: bool) -> Result<Self> {
         let retention = config.disk.retention(if is_shore { Retention::SHORE } else { Retention::BOAT });
         let (keys, errors) =
@@ -223,6 +229,8 @@ impl About {
             rollout_keys: keys.iter().map(|key| key.public()).collect(),
             spoilt_key: errors.first().map(|error| format!("{error:#}")),
             is_fit_for_orders: false,
+            why_no_stages: None,
+            why_no_amendments: None,
         })
     }
 }

@@ -5,11 +5,22 @@ use humantime::format_duration;
 
 use super::words;
 
+/// Of the versions that wait, besides that of the rollout under way.
+const MOST_SHOWN: usize = 3;
+
 /// Nothing, unless the rule is on.
 pub fn lines(fleet: &FleetView) -> Vec<String> {
     let waits = |it: &Unapproved| format!("Version {} awaits approval. {}", it.version, about(it));
     let rule = fleet.needs_two_people.then(|| "Each version needs a second person's approval.".into());
-    rule.into_iter().chain(fleet.unapproved.iter().map(waits)).collect()
+    let is_shown =
+        |&(at, it): &(usize, &Unapproved)| at < MOST_SHOWN || fleet.rollout_of(it.version).is_some();
+    let (shown, others): (Vec<_>, Vec<_>) = fleet.unapproved.iter().enumerate().partition(is_shown);
+    let others = match others.len() {
+        0 => None,
+        1 => Some("One older version awaits approval too.".into()),
+        count => Some(format!("{count} older versions await approval too.")),
+    };
+    rule.into_iter().chain(shown.into_iter().map(|(_, it)| waits(it))).chain(others).collect()
 }
 
 pub fn about(Unapproved { digest, publishers, .. }: &Unapproved) -> String {

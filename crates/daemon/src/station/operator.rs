@@ -43,7 +43,6 @@ impl Operator {
     pub fn share_tokens(&self, node: &Station) {
         node.tokens().into_iter().for_each(|tokens| self.access.update(tokens, node.takes_tokens()));
         self.access.set_awaited_witnesses(node.awaited_witnesses());
-        self.access.set_needs_two_people(node.needs_two_people());
     }
 
     pub fn serve(
@@ -57,9 +56,10 @@ impl Operator {
             return answer.send(Reply::Refused(unknown.to_string()));
         }
         let (ticket, to_show) = match request {
-            VerifiedRequest::About(about) => {
-                return answer
-                    .send(Reply::About(About { is_fit_for_orders: node.is_fit_for_orders(now), ..about }));
+            VerifiedRequest::About(about, caller) => {
+                let why_no_stages = node.why_no_stages(&caller).map(|why| why.to_string());
+                let is_fit_for_orders = node.is_fit_for_orders(now);
+                return answer.send(Reply::About(About { is_fit_for_orders, why_no_stages, ..about }));
             }
             VerifiedRequest::Status { patience, is_poll } => {
                 node.begin_question(now);

@@ -110,8 +110,11 @@ impl Import {
         if self.dry_run {
             let before = station.ledgers()?;
             let after = open(rewound(&file)?, Some(&before))?.merge_into(Some(station.ledgers()?))?;
-            let needs_two_people = station.status()?.fleet.is_some_and(|it| it.needs_two_people);
-            return Ok(Some(Contents::new(&before, &after, needs_two_people)));
+            let About { why_no_stages, why_no_amendments, .. } = station.about()?;
+            if let Some(why) = why_no_amendments.filter(|_| roots_records(&after) != from_the_root) {
+                bail!("it changes the fleet's keys, boats, tracks or labels, and would be refused: {why}");
+            }
+            return Ok(Some(Contents::new(&before, &after, why_no_stages)));
         }
         let staged = if rotates { station.every_status()? } else { Vec::new() };
         let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);

@@ -10,8 +10,10 @@ use serde::Serialize;
 #[derive(Serialize)]
 pub struct Contents {
     news: Vec<News>,
-    /// The rule of two people would refuse the stages, and take the rest.
+    /// The station would refuse the stages, and take the rest.
     stages_refused: bool,
+    #[serde(skip)]
+    why_no_stages: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -26,7 +28,7 @@ struct News {
 }
 
 impl Contents {
-    pub fn new(before: &Ledgers, after: &Ledgers, needs_two_people: bool) -> Self {
+    pub fn new(before: &Ledgers, after: &Ledgers, why_no_stages: Option<String>) -> Self {
         let mut seen = BTreeSet::new();
         let records = after.iter().flat_map(Ledger::records);
         let new = records.filter(|it| before.record(it.id.into()).is_none() && seen.insert(it.id));
@@ -40,7 +42,8 @@ impl Contents {
             text: "withdrawn by a rotation".into(),
         }));
         news.sort_by_key(|it| (it.track, it.version, it.kind));
-        Self { stages_refused: needs_two_people && news.iter().any(|it| it.kind == "stage"), news }
+        let why_no_stages = why_no_stages.filter(|_| news.iter().any(|it| it.kind == "stage"));
+        Self { stages_refused: why_no_stages.is_some(), why_no_stages, news }
     }
 }
 
@@ -83,8 +86,8 @@ impl fmt::Display for Contents {
             let about = version.map(|it| format!("version {it}{}: ", of_track(track.unwrap_or_default())));
             writeln!(f, "  {}{}", about.unwrap_or_default(), words::shown(text))?;
         }
-        if self.stages_refused {
-            writeln!(f, "Its stages would be refused, since each needs a second person's approval.")?;
+        if let Some(why) = &self.why_no_stages {
+            writeln!(f, "Its stages would be refused, since {why}.")?;
         }
         write!(f, "Nothing was handed in.")
     }

@@ -4,16 +4,13 @@ use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use driftnet_control::{
-    Client,
-    status::air_order::{self, ALL_AIR_WARNING},
-};
+use driftnet_control::status::air_order::{self, ALL_AIR_WARNING};
 use driftnet_host::{Unfinished, quantities::duration, warn};
 use driftnet_release::Allowance;
-use driftnet_shore::{AirOrderView, Order};
+use driftnet_shore::Order;
 use serde_json::json;
 
-use super::{ClientArgs, Format, addressees, timers};
+use super::{ClientArgs, Format, addressees, air_answers::Followed, timers};
 
 #[derive(Subcommand)]
 pub enum Deliveries {
@@ -74,20 +71,14 @@ impl Deliveries {
         if allowance == Allowance::All {
             warn(format_args!("{ALL_AIR_WARNING}"));
         }
-        let mut shown = shore.order(Order::Air { allowance, length })?.air_order;
-        let look = |shore: &Client, shown: &mut Option<AirOrderView>| {
-            *shown = shore.status()?.fleet.and_then(|fleet| fleet.air_order);
-            Ok(())
-        };
-        let awaited = |shown: &Option<AirOrderView>| {
-            shown.as_ref().filter(|it| it.allowance == allowance).map_or(0, |it| it.unconfirmed.len())
-        };
+        let reply = shore.order(Order::Air { allowance, length })?;
+        let (mut order, mut answers) = Followed::begin(&reply, allowance, length)?;
         let limit = timeout.unwrap_or(if wait { Duration::MAX } else { timers::HOLD_CONFIRM_TIMEOUT });
-        let code = addressees::wait(&shore, &mut shown, limit, look, awaited)?;
-        ensure!(
-            shown.as_ref().is_none_or(|it| it.allowance == allowance),
-            Unfinished("a later order has replaced this one; `driftnet status` shows it".into())
-        );
+        let code = answers.wait(&shore, limit, |shore, answers| {
+            shore.status()?.fleet.iter().for_each(|fleet| order.take_in(fleet, answers));
+            Ok(())
+        })?;
+        let shown = order.shown;
         let mut lines = match &shown {
             Some(order) => air_order::lines(order),
             None if allowance == Allowance::Usual => vec![air_order::in_force(allowance, 0)],

@@ -1,10 +1,6 @@
 //! Keeping boats on the versions that they run: aboard, or by an order from shore.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    process::ExitCode,
-    time::Duration,
-};
+use std::{collections::BTreeMap, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -14,7 +10,11 @@ use driftnet_shore::{Addressees, FleetView, HoldOrder};
 use humantime::format_duration;
 use serde_json::json;
 
-use super::{ClientArgs, Format, addressees, timers};
+use super::{
+    ClientArgs, Format,
+    addressees::{self, Answers, Word},
+    timers,
+};
 
 #[derive(Args)]
 pub struct Hold {
@@ -63,25 +63,18 @@ impl Hold {
             length: self.lease,
             on_every_track,
         })?;
-        let mut answers = Answers::awaited(&fleet, &whom, self.lease)?;
+        let mut answers = awaited(&fleet, &whom, self.lease)?;
         let boats: Vec<_> = whom.among(&fleet).map(|it| it.name.as_str()).collect();
         let look = |shore: &Client, answers: &mut Answers| {
             let tracks = if on_every_track { shore.every_status()? } else { vec![shore.status()?] };
-            answers.take_in(&Vec::from_iter(tracks.into_iter().filter_map(|track| track.fleet)));
+            take_in(answers, &Vec::from_iter(tracks.into_iter().filter_map(|track| track.fleet)));
             Ok(())
         };
         let limit =
             self.timeout.unwrap_or(if self.wait { Duration::MAX } else { timers::HOLD_CONFIRM_TIMEOUT });
-        let code = addressees::wait(&shore, &mut answers, limit, look, |it| it.awaited.len())?;
-        let Answers { awaited, replaced } = answers;
-        ensure!(
-            replaced.is_empty(),
-            Unfinished(format!(
-                "a later order replaced this one before these boats confirmed it: {}; `driftnet status` shows their holds",
-                words::names(replaced.iter().map(String::as_str))
-            ))
-        );
-        let unconfirmed: Vec<_> = boats.iter().copied().filter(|&it| awaited.contains_key(it)).collect();
+        let code = answers.wait(&shore, limit, look)?;
+        let unconfirmed: Vec<_> =
+            boats.iter().copied().filter(|&it| answers.awaited.contains_key(it)).collect();
         let code = if self.wait { code } else { ExitCode::SUCCESS };
         let what = match self.lease.is_zero() {
             true => "the end of shore's hold".into(),
@@ -100,53 +93,39 @@ impl Hold {
     }
 }
 
-/// What has become of one order from shore. A boat has confirmed it only by a report that names its number.
-#[derive(Default)]
-struct Answers {
-    /// The boats that have yet to do so, each with that number.
-    awaited: BTreeMap<String, u32>,
-    /// The boats that never will, since a later order has taken its place.
-    replaced: BTreeSet<String>,
+/// `fleet` is shore's reply to the order.
+fn awaited(fleet: &FleetView, whom: &Addressees, length: Duration) -> Result<Answers> {
+    let mut answers = Answers::default();
+    for boat in whom.among(fleet) {
+        let HoldOrder { number, length_s, again_as } = boat.hold_order.with_context(|| {
+            Unfinished(format!(
+                "shore took the order, and does not show it for {}; see `driftnet status`",
+                boat.name
+            ))
+        })?;
+        if again_as.is_some() || f64::from(length_s) == length.as_secs_f64().ceil() {
+            answers.awaited.insert(boat.name.clone(), number.into());
+        } else {
+            answers.replaced.insert(boat.name.clone());
+        }
+    }
+    Ok(answers)
 }
 
-impl Answers {
-    /// `fleet` is shore's reply to the order.
-    fn awaited(fleet: &FleetView, whom: &Addressees, length: Duration) -> Result<Self> {
-        let mut answers = Self::default();
-        for boat in whom.among(fleet) {
-            let HoldOrder { number, length_s, again_as } = boat.hold_order.with_context(|| {
-                Unfinished(format!(
-                    "shore took the order, and does not show it for {}; see `driftnet status`",
-                    boat.name
-                ))
-            })?;
-            if again_as.is_some() || f64::from(length_s) == length.as_secs_f64().ceil() {
-                answers.awaited.insert(boat.name.clone(), number);
-            } else {
-                answers.replaced.insert(boat.name.clone());
-            }
-        }
-        Ok(answers)
+/// A boat has confirmed a hold only by a report that names its number, on each of these tracks that it runs.
+fn take_in(answers: &mut Answers, tracks: &[FleetView]) {
+    let mut words = BTreeMap::<_, Word>::new();
+    for boat in tracks.iter().flat_map(|fleet| &fleet.boats).filter(|boat| !boat.is_off_track) {
+        let latest = boat.hold_order.map(|it| u64::from(it.number));
+        let obeyed = boat.report.as_ref().and_then(|report| report.health.shore_hold).map(u64::from);
+        // Shore doubts a boat whose lost order had the very same number.
+        let is_doubted = latest == obeyed && boat.hold.is_some_and(|it| !it.confirmed);
+        let answered = obeyed.filter(|_| !is_doubted && !tracks.iter().any(|it| it.is_cloned(boat.id)));
+        let word = words.entry(boat.name.as_str()).or_insert(Word { latest, answered });
+        *word = Word {
+            latest: word.latest.max(latest),
+            answered: answered.filter(|_| word.answered == answered),
+        };
     }
-
-    /// A boat must confirm the order on each of these tracks that it runs.
-    fn take_in(&mut self, tracks: &[FleetView]) {
-        let (mut confirmed, mut replaced) = (BTreeMap::new(), BTreeSet::new());
-        for boat in tracks.iter().flat_map(|fleet| &fleet.boats).filter(|boat| !boat.is_off_track) {
-            let Some(&number) = self.awaited.get(&boat.name) else { continue };
-            let obeyed = boat.report.as_ref().and_then(|report| report.health.shore_hold);
-            // Shore doubts a boat whose lost order had the very same number.
-            let is_doubted = boat.hold_order.is_some_and(|it| it.number == number)
-                && boat.hold.is_some_and(|it| !it.confirmed);
-            *confirmed.entry(&boat.name).or_insert(true) &=
-                obeyed == Some(number) && !is_doubted && !tracks.iter().any(|it| it.is_cloned(boat.id));
-            replaced.extend(boat.hold_order.is_some_and(|it| it.number > number).then_some(&boat.name));
-        }
-        for (name, has_confirmed) in confirmed {
-            if has_confirmed || replaced.contains(name) {
-                self.awaited.remove(name);
-                self.replaced.extend((!has_confirmed).then(|| name.clone()));
-            }
-        }
-    }
+    answers.take_in(|boat, _| words.get(boat).copied().unwrap_or_default());
 }

@@ -8,18 +8,17 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use driftnet_control::{
-    Client,
-    operations::{
-        logs::{SavedLog, SavedLogs, look, saved},
-        options::AddresseeArgs,
-    },
+use driftnet_control::operations::{
+    logs::{SavedLog, SavedLogs, look, saved},
+    options::AddresseeArgs,
 };
-use driftnet_host::Unfinished;
-use driftnet_node::Unconfirmed;
-use driftnet_shore::{BoatLog, FleetView, Order};
+use driftnet_host::{Unfinished, warn};
+use driftnet_shore::{AuditAction, FleetView, Order};
 
-use super::{ClientArgs, Format, addressees};
+use super::{
+    ClientArgs, Format,
+    addressees::{self, Answers, Word},
+};
 
 #[derive(Args)]
 pub struct Logs {
@@ -42,32 +41,42 @@ impl Logs {
             return format.print(&saved(&shore, &whom)?).map(|()| ExitCode::SUCCESS);
         }
         let (shore, asked_at) = (addressees::for_the_order(shore, Some(self.timeout)), Instant::now());
-        let fleet = match shore.order(Order::Logs(whom.clone())) {
-            // The request is out, and a log counts only once it has come.
-            Err(error) if error.is::<Unconfirmed>() => look(&shore).context(error)?,
-            fleet => fleet?,
-        };
+        let (mut fleet, unsynced) = shore.put_in_force(Order::Logs(whom.clone()))?;
         let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
         let names: Vec<_> = whom.among(&fleet).map(|boat| boat.name.clone()).collect();
+        let is_it = |action: &AuditAction| matches!(action, AuditAction::AskedForLogs { boats: asked, .. } if boats.iter().all(|it| asked.contains(it.0)));
+        let entry = addressees::entry_of(&fleet, is_it)?.clone();
         let awaited = |fleet: &FleetView| {
-            let named = fleet.boats.iter().filter(|it| boats.contains(&it.id));
-            Vec::from_iter(named.filter(|it| it.log_awaited).map(|it| it.id))
+            let named = fleet.boats.iter().filter(|it| boats.contains(&it.id) && it.log_awaited);
+            BTreeSet::from_iter(named.map(|it| it.name.clone()))
         };
-        let logs = shore
+        let mut logs = shore
             .boat_logs(boats.clone())
             .context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
-        // The logs are read as they come, so that nothing is left to ask once the time is up.
-        let take_in = |shore: &Client, (fleet, logs): &mut (FleetView, Vec<BoatLog>)| {
+        let numbered = awaited(&fleet).into_iter().map(|boat| (boat, entry.serial));
+        let mut answers = Answers { awaited: numbered.collect(), ..Answers::default() };
+        // The logs are read as they come, so that nothing is left to ask once the time is up. The answer to a later request
+        // serves this one too.
+        let code = answers.wait(&shore, self.timeout, |shore, answers| {
             let latest = look(shore)?;
-            if awaited(&latest) != awaited(fleet) {
-                *logs = shore.boat_logs(boats.clone())?;
+            if addressees::has_entry(&latest, &entry) {
+                let still_awaited = awaited(&latest);
+                if still_awaited != awaited(&fleet) {
+                    logs = shore.boat_logs(boats.clone())?;
+                }
+                answers.take_in(|boat, number| Word {
+                    latest: Some(number),
+                    answered: (!still_awaited.contains(boat)).then_some(number),
+                });
+                fleet = latest;
             }
-            *fleet = latest;
             Ok(())
-        };
-        let mut seen = (fleet, logs);
-        let code = addressees::wait(&shore, &mut seen, self.timeout, take_in, |it| awaited(&it.0).len())?;
-        let logs = SavedLogs::new(&seen.0, &boats, &seen.1);
+        })?;
+        // A request that has been answered need not outlast a restart.
+        if let (Err(why), false) = (unsynced, answers.awaited.is_empty()) {
+            warn(format_args!("Warning: as for the request, {why:#}"));
+        }
+        let logs = SavedLogs::new(&fleet, &boats, &logs);
         // A request can end without a log here, as when only another shore got it. Ages are in whole seconds.
         let is_new =
             |log: &SavedLog| log.received_s_ago.is_some_and(|age| age <= asked_at.elapsed().as_secs() + 1);

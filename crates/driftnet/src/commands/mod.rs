@@ -1,6 +1,7 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
 mod addressees;
+mod air_answers;
 mod amend;
 mod approve;
 mod backup;

@@ -158,3 +158,40 @@ fn a_bundle_is_shown_first_and_only_its_stages_are_refused() {
     let releases = harbour.status("shore")["releases"].clone();
     assert!(releases[0]["staged_percent"] == 0.0 && releases[1]["rolled_back"] == true, "{releases}");
 }
+
+#[test]
+fn a_dry_run_foretells_what_the_callers_role_cannot_import() {
+    let mut harbour = harbour();
+    let (ci, ana) = (harbour.holder("ci", "publish"), harbour.holder("ana", "release"));
+    harbour.publish(2);
+    harbour.stop("shore", Signal::TERM);
+    harbour.copy("shore", "twin");
+    harbour.start("shore");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.at_shore("export carried --records-only");
+
+    ["auk", "brant", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    std::fs::remove_dir_all(harbour.path("shore")).unwrap();
+    std::fs::rename(harbour.path("twin"), harbour.path("shore")).unwrap();
+    harbour.start("shore");
+    harbour.vouch();
+    harbour.run("token confirm --config shore/driftnet.toml");
+    let [ci, ana] = [ci, ana].map(|it| it.at(&harbour.api_url("shore")));
+    assert_eq!(ci.json("import carried --dry-run")["stages_refused"], true);
+    ci.refused("import carried", "a stage needs a token with the role release");
+    assert_eq!(ana.json("import carried --dry-run")["stages_refused"], false);
+    ana.ok("import carried");
+    harbour.wait_staged(2, 100.0);
+}
+
+#[test]
+fn an_order_with_a_long_list_is_refused_before_shore_decides_on_it() {
+    let harbour = harbour();
+    let ana = harbour.holder("ana", "approve");
+    let metrics = Vec::from_iter((0..17).map(|at| format!("m{at}:lower:1")));
+    let body = serde_json::json!({ "digest": "0".repeat(32), "plan": { "metric": metrics } });
+    let (status, answer) = ana.curl("POST /v1/releases/2/approve", &body.to_string());
+    assert!(status == 400 && answer["error"] == "an order can name at most 16 metrics", "{status} {answer}");
+    let stages = vec!["1"; 1001].join(",");
+    ana.refused(&format!("approve 2 --digest {} --stages {stages}", "0".repeat(32)), "at most 1000 stages");
+}

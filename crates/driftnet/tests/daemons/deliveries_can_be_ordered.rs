@@ -1,5 +1,7 @@
 //! The order that pauses deliveries, caps them or gives them all the air: by a command, the API and the dashboard.
 
+use std::thread;
+
 use rustix::process::Signal;
 
 use crate::{api::HOST_NAME, browser::Browser, harbour::Harbour};
@@ -55,4 +57,22 @@ fn the_dashboard_gives_the_order_once_it_is_confirmed() {
     page.press("dialog button", "Pause deliveries");
     page.wait_for("#notices", "Deliveries are paused");
     page.wait_for("#audit", "Paused deliveries for 60 min (token ana)");
+}
+
+#[test]
+fn a_wait_ends_with_8_if_another_order_of_the_same_kind_replaces_its_own() {
+    let mut harbour = Harbour::with_api(&["auk"]);
+    let ana = harbour.holder("ana", "release");
+    harbour.stop("auk", Signal::TERM);
+    let waiting = thread::spawn(move || ana.run("deliveries pause 6h --wait --timeout 2m"));
+    harbour.wait_until("shore has the first order", || {
+        harbour.status("shore")["fleet"]["air_order"].is_object()
+    });
+    harbour.at_shore("deliveries pause 10m --timeout 0s");
+    harbour.start("auk");
+    let output = waiting.join().unwrap();
+    assert!(
+        output.status.code() == Some(8) && String::from_utf8_lossy(&output.stderr).contains("replaced"),
+        "{output:?}"
+    );
 }

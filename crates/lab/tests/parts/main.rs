@@ -23,6 +23,7 @@ mod a_version_keeps_its_pause_and_its_rules;
 mod a_version_that_keeps_health_from_starting;
 mod an_all_clear_needs_the_boats_own_word;
 mod an_old_image_of_shore_is_found_out;
+mod an_order_follows_the_log;
 mod checker_catches_broken_promises;
 mod chunks_share_a_commit;
 mod doubt_is_not_forgotten;

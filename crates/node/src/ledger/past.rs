@@ -44,7 +44,7 @@ impl Ledger {
                 && (window.covers(&record.content) || is_in_service())
     }
 
-    pub(crate) fn window_start(&self) -> Version {
+    pub fn window_start(&self) -> Version {
         self.window.start()
     }
 

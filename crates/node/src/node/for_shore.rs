@@ -103,6 +103,12 @@ impl Node {
         self.submissions.is_saving() || self.saves.undecided().next().is_some()
     }
 
+    /// Whether anything is being saved that the next entry would follow. That leaves out the chunks of a delta, and a
+    /// guarded save, which the next entry makes void.
+    pub fn is_saving_an_entry(&self) -> bool {
+        self.saves.undecided().any(|save| save.urgency != Urgency::Guarded)
+    }
+
     /// Whether the data folder has answered every save, and the second place has synced whatever that refused.
     pub fn has_saved_all(&self) -> bool {
         self.saves.queue.iter().all(Save::has_ended)

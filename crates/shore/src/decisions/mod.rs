@@ -92,6 +92,7 @@ impl<'a> Decider<'a> {
             }
             Order::Begin(version, order) => {
                 self.check_room_for(&order)?;
+                track.state.steering.check_room_for(version, &order.named())?;
                 let plan = rollout::settings_after(track, version, &order.named(), &order.picks)?;
                 self.check_room_for(&plan)?;
                 plan.check(track.ledger, &rollout::audience(track, version, &plan.picks)?.1, version)?;

@@ -11,7 +11,7 @@ use super::Desk;
 use crate::{
     context::Context,
     findings::Unproven,
-    orders::{Caller, Order, Refusal},
+    orders::{Order, Refusal},
     timers::{KEPT_ROLLBACK_ANSWER_DELAY, WITNESS_TIMEOUT},
 };
 
@@ -58,15 +58,13 @@ impl Desk {
         self.awaiting_boats.push(Waiting { ticket, since: cx.now, request, is_kept: false });
     }
 
-    pub fn hold_back_bundle(&mut self, cx: &mut Context, part: BundlePart, who: Caller) -> Ticket {
-        let ticket = self.take(cx, Some(who));
+    pub fn hold_back_bundle(&mut self, cx: &Context, ticket: Ticket, part: BundlePart) {
         self.awaiting_boats.push(Waiting {
             ticket,
             since: cx.now,
             request: Request::Bundle(part),
             is_kept: false,
         });
-        ticket
     }
 
     /// Each must then be let in, or [go on waiting](Self::go_on_waiting).
@@ -102,18 +100,5 @@ impl Desk {
     pub fn let_in_order(&mut self, now: Time, ticket: Ticket) {
         let pending = self.queue.get(ticket);
         (pending.awaits_boats, pending.since) = (false, now);
-    }
-
-    /// For [`Request::Bundle`], which is then [submitted](Self::submit).
-    pub fn let_in_bundle(
-        &mut self,
-        cx: &mut Context,
-        ticket: Ticket,
-        part: BundlePart,
-        proof: Result<(), Refusal>,
-    ) {
-        let who = self.callers.remove(&ticket).expect("a bundle comes with its caller");
-        let own = self.submit(cx, part, who, proof);
-        self.answer_as.insert(own, ticket);
     }
 }

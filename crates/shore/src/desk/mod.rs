@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftnet_node::{BundlePart, Ticket};
-use driftnet_release::TrackName;
+use driftnet_release::{Content, Record, Stage, TrackName, Verified};
 
 pub use self::introduced::Listed;
 pub(crate) use self::{
@@ -23,7 +23,7 @@ pub(crate) use self::{
 };
 use crate::{
     context::Context,
-    orders::{Caller, Order, Refusal},
+    orders::{Caller, Refusal, Turn},
 };
 
 #[derive(Default)]
@@ -34,12 +34,10 @@ pub(crate) struct Desk {
     /// The tickets under which a new release was handed in.
     new_releases: BTreeSet<Ticket>,
     awaiting_boats: Vec<awaiting_boats::Waiting>,
-    /// For each bundle that has waited there: the node's ticket, and the one that its caller was given.
+    /// For each bundle that the node has: the node's ticket, and the one that its caller was given.
     answer_as: BTreeMap<Ticket, Ticket>,
     /// On each track, the last stage of shore's own that this run has taken from the state to send.
     stages_sent: BTreeMap<TrackName, Bytes>,
-    /// Whether the ledger may still lack a stage that no order can overtake any more.
-    is_saving_a_stage: bool,
     /// How many entries in a row were made while the disk took no writes.
     unsaved: u32,
     /// The files that publishers have listed at this shore.
@@ -54,23 +52,14 @@ impl Desk {
         ticket
     }
 
-    /// Hands a bundle to the node. `proof` is whether shore may take a new release.
-    pub fn submit(
-        &mut self,
-        cx: &mut Context,
-        part: BundlePart,
-        who: Caller,
-        proof: Result<(), Refusal>,
-    ) -> Ticket {
+    /// Hands a bundle to the node, whose answer goes to this ticket.
+    pub fn submit(&mut self, cx: &mut Context, ticket: Ticket, part: BundlePart) {
         let is_new_release = is_new_release(cx, &part);
-        // One of several shores decides once it has read their log.
-        if let (true, Err(refusal)) = (is_new_release && cx.stands_alone(), proof) {
-            return cx.node.refuse(refusal.to_string());
-        }
-        let ticket = cx.node.submit(cx.now, part);
-        self.callers.insert(ticket, who);
-        self.new_releases.extend(is_new_release.then_some(ticket));
-        ticket
+        let own = cx.node.submit(cx.now, part);
+        let who = self.callers.remove(&ticket);
+        self.callers.extend(who.map(|who| (own, who)));
+        self.new_releases.extend(is_new_release.then_some(own));
+        self.answer_as.insert(own, ticket);
     }
 
     /// Call as a ticket's answer leaves shore. Returns the ticket that its caller was given.
@@ -103,16 +92,20 @@ impl Desk {
         self.queue.get(ticket).signs_a_stage() || self.new_releases.contains(&ticket)
     }
 
-    /// A rollout's labels and picks must be checked against every stage that is signed.
-    pub fn awaits_its_turn(&self, pending: &Pending) -> bool {
-        pending.is_stage() || self.is_saving_a_stage && matches!(pending.order, Some(Order::Begin(..)))
-    }
-
     /// The orders that a lone shore takes one at a time, oldest first.
     pub fn in_line(&self, cx: &Context) -> impl Iterator<Item = &Pending> {
         let stands_alone = cx.stands_alone();
-        self.queue.ready().filter(move |it| stands_alone && self.awaits_its_turn(it))
+        self.queue.ready().filter(move |it| stands_alone && it.turn() == Turn::Always)
     }
+}
+
+/// The stages among these records that the ledger lacks.
+pub(crate) fn new_stages<'a>(
+    cx: &Context,
+    records: &'a [Verified<Record>],
+) -> impl Iterator<Item = &'a Stage> {
+    let new = records.iter().filter(|it| cx.node.ledgers().record(it.id.into()).is_none());
+    new.filter_map(|it| if let Content::Stage(stage) = &it.content { Some(stage) } else { None })
 }
 
 /// An export brings its manifests ahead of its deltas, so a shore that is behind can still catch up by one.

@@ -3,19 +3,20 @@
 //! | An order that is | At a lone shore waits for | At one of several waits for |
 //! |---|---|---|
 //! | A rollback or a revocation | Nothing | Nothing |
-//! | A stage | Earlier stages, the disk, any proof and a fresh echo | Earlier stages, and its turn at the shared log |
-//! | The beginning of a rollout | A stage that is being saved | Its turn at the shared log |
-//! | Anything else | Nothing | Its turn at the shared log |
+//! | A pause | Nothing | Its turn at the shared log |
+//! | A stage | Earlier stages, every entry that is being saved, any proof and a fresh echo | Earlier stages, and its turn at the shared log |
+//! | Anything else | Every entry that is being saved | Its turn at the shared log |
 //!
-//! Any order may then wait for the signer. That holds up no other order, except that stages keep their sequence.
+//! So each order is decided against the log that it will follow, unless it can only make the fleet safer. Any order may then
+//! wait for the signer. That holds up no other order, except that stages keep their sequence.
 
 use driftnet_base::Time;
-use driftnet_node::Ticket;
+use driftnet_node::{BundlePart, Ticket};
 use driftnet_release::{TrackName, Version};
 
 use crate::{
     log::{AuditAction, Entry},
-    orders::{Named, Order},
+    orders::{Named, Order, OrderKind, Turn},
 };
 
 #[derive(Default)]
@@ -24,8 +25,10 @@ pub(crate) struct Queue(Vec<Pending>);
 pub(crate) struct Pending {
     pub ticket: Ticket,
     pub track: TrackName,
-    /// `None` for signed records, which the node holds under the ticket.
+    /// `None` for signed records. The node holds those under the ticket, unless they are in `stages`.
     pub order: Option<Order>,
+    /// Stages that were handed to a lone shore, which its node gets only in their turn.
+    pub stages: Option<BundlePart>,
     /// If the order came as an approval: the digest that it names. That is in full once the order has been checked.
     pub approves: Option<String>,
     /// When the order came, or the signer last answered it.
@@ -44,8 +47,12 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
-    pub fn is_urgent(&self) -> bool {
-        self.approves.is_none() && self.order.as_ref().is_some_and(Order::is_urgent)
+    pub fn turn(&self) -> Turn {
+        match (&self.approves, &self.order) {
+            (Some(_), _) => OrderKind::Approve.properties().turn,
+            (None, Some(order)) => order.properties().turn,
+            (None, None) => OrderKind::Stage.properties().turn,
+        }
     }
 
     pub fn is_pause(&self) -> bool {
@@ -77,6 +84,7 @@ impl Queue {
             ticket,
             track,
             order,
+            stages: None,
             approves,
             since: now,
             came_at: now,

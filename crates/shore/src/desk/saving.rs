@@ -29,16 +29,6 @@ impl Desk {
         self.unsaved = cx.node.cannot_save().map_or(0, |_| self.unsaved + 1);
     }
 
-    /// Call when a lone shore begins to save a stage of the operator's.
-    pub fn note_saving_a_stage(&mut self) {
-        self.is_saving_a_stage = true;
-    }
-
-    /// Call only while nothing is being saved. Returns whether a stage was, which orders may have waited for.
-    pub fn take_saved_stage(&mut self) -> bool {
-        std::mem::take(&mut self.is_saving_a_stage)
-    }
-
     /// Sends shore's last stage if the ledger lacks it. A crash can come between the commit and the record's own save.
     /// Returns whether a stage has left.
     pub fn send_committed_stage(&mut self, cx: &mut Context, track: TrackName) -> bool {
@@ -53,7 +43,6 @@ impl Desk {
         let Some(record) = record.filter(|it| is_live(it) && ledger.record(it.id.into()).is_none()) else {
             return false;
         };
-        self.is_saving_a_stage = cx.stands_alone();
         cx.node.save_order(Noted { record: Some(record), note: None }, Urgency::Committed, None);
         cx.node.review_now(cx.now);
         true

@@ -92,6 +92,10 @@ pub struct Basis {
     /// With such an order: shore has held it to the rule of two people.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_under_the_rule: bool,
+    /// With a release, a stage or a rollout of the operator's: boats have forgotten the versions before this one, so none of
+    /// those can go to more boats.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) forgotten_before: Option<Version>,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,

@@ -4,7 +4,7 @@
 //! - `plan`, `wishes`: stages and rollouts, and the boats that are pinned to them or excluded.
 //! - `named`: the settings that an order changes.
 //! - `addressees`, `roles`: the boats that an order is for, and what the holder of a token may order.
-//! - `checks`, `refusal`: what the ledger allows to be signed, and the reasons for a refusal.
+//! - `sizes`, `checks`, `refusal`: how long its lists may be, what the ledger allows to be signed, and the reasons for a refusal.
 
 mod addressees;
 mod checks;
@@ -13,6 +13,7 @@ mod named;
 mod plan;
 mod refusal;
 mod roles;
+mod sizes;
 mod wishes;
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use self::{
     plan::{HoldBack, Picks, Plan, Rollout, Staging, Watch},
     refusal::Refusal,
     roles::{Role, TokenHash},
+    sizes::check_metric_count,
 };
 pub(crate) use self::{
     checks::{check_percent, has_twin, published, stageable},

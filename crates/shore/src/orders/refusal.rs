@@ -3,6 +3,7 @@
 use driftnet_node::LedgerError;
 use driftnet_release::{Hash, SelectionError, TrackName, VerifyError, Version};
 
+use super::Role;
 use crate::findings::Unproven;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -43,6 +44,8 @@ pub enum Refusal {
     NotWatched { version: Version, name: String, watched: String },
     #[error("a rollout can hold back at most {most}% of the fleet")]
     BadHoldBack { most: f64 },
+    #[error("an order can name at most {most} {what}")]
+    LongList { most: usize, what: &'static str },
     #[error("stages must rise, as in 3,25,100")]
     StagesDoNotRise,
     #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
@@ -119,7 +122,7 @@ pub enum Refusal {
     #[error("shore is not known to be behind, so there is nothing to vouch for")]
     NothingToVouchFor,
     #[error(
-        "shore's disk has not saved what came before, so nothing was signed; see to the disk, and try again"
+        "shore's disk has not saved what came before, so nothing was done; see to the disk, and try again"
     )]
     DiskHangs,
     #[error(
@@ -163,6 +166,20 @@ pub enum Refusal {
          role approve"
     )]
     UnknownPublisher(Version),
+    #[error(
+        "someone else, or shore itself, may have paused version {0}, so only a second person can let it go on; its \
+         publisher can end only its own pause"
+    )]
+    OthersPause(Version),
+    #[error("every stage needs a second person's approval; see `driftnet approve`")]
+    ImportedStage,
+    #[error("a stage needs a token with the role {0}")]
+    RoleCannotStage(Role),
+    #[error(
+        "the rollouts of this track that have yet to sign a stage may name {most} boats together, and version {version} \
+         names some already; stage that version or roll it back, or choose boats by their labels"
+    )]
+    TooManyNamed { most: usize, version: Version },
     #[error("version {0} has another digest, so it is not the model that you mean to approve")]
     OtherDigest(Version),
     #[error(

@@ -30,7 +30,8 @@ pub(crate) fn settings_after(
     picks.resolve(&fleet)?;
     check_switched_off(track, version, order)?;
     let mut freed = order.boats.iter().filter(|(_, pick)| **pick == Pick::ByLot);
-    match freed.find(|(name, _)| fleet.boats.iter().all(|boat| boat.name != **name)) {
+    let names = BTreeSet::from_iter(fleet.boats.iter().map(|boat| &boat.name));
+    match freed.find(|(name, _)| !names.contains(name)) {
         Some((name, _)) => Err(Refusal::NoSuchBoat(name.clone())),
         None => Ok(with_order(track, version, order)),
     }

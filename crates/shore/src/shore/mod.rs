@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `mod` | A call of the driver's, or a notice from the node. |
 //! | `ordering` | An order or a bundle from the operator. |
+//! | `gate` | A stage, just before it enters the log. |
 //! | `steps` | The time: shore judges the fleet, and takes the steps that are due. |
 //! | `recovering` | A start, a checkpoint, or the second place's answer. |
 //! | `peers` | The backhaul, and the shared log. |
 //! | `writing` | Any decision, which goes into the log. |
 //! | `view` | A question from the operator. |
 
+mod gate;
 mod ordering;
 mod peers;
 mod recovering;

@@ -5,14 +5,17 @@ use std::convert::identity;
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Ticket};
-use driftnet_release::{Stage, TrackName, Version};
+use driftnet_release::{Content, Stage, TrackName, Version};
 
-use super::Shore;
+use super::{Shore, gate::Source};
 use crate::{
-    decisions::{Decider, Decision, approval},
-    desk::{self, Pending, Request},
+    decisions::{
+        Decider, Decision,
+        approval::{self, Giver},
+    },
+    desk::{self, Request},
     log::Author,
-    orders::{Caller, Order, Refusal},
+    orders::{Caller, Order, Refusal, Turn},
     rollout,
     timers::{STAGE_ORDER_TIMEOUT, WITNESS_TIMEOUT},
 };
@@ -37,13 +40,39 @@ impl Shore {
     pub(crate) fn submit(&mut self, now: Time, part: BundlePart, who: Caller) -> Ticket {
         self.move_on_to(now);
         let needs_witnesses = who.token.is_some() || desk::is_new_release(&self.cx, &part);
-        if !needs_witnesses || self.proof().awaited_witnesses().is_none() {
-            let proof = self.proof().check();
-            return self.desk.submit(&mut self.cx, part, who, proof);
+        let ticket = self.desk.take(&mut self.cx, Some(who));
+        if needs_witnesses && self.proof().awaited_witnesses().is_some() {
+            self.desk.hold_back_bundle(&self.cx, ticket, part);
+            self.review_what_awaits_boats();
+        } else {
+            self.take_bundle(ticket, part);
         }
-        let ticket = self.desk.hold_back_bundle(&mut self.cx, part, who);
-        self.review_what_awaits_boats();
         ticket
+    }
+
+    /// New stages wait for their turn at the gate, and so does whatever came with them. So a driver hands them in apart.
+    fn take_bundle(&mut self, ticket: Ticket, part: BundlePart) {
+        let has_new_stages = desk::new_stages(&self.cx, &part.records).next().is_some();
+        if has_new_stages && self.cx.stands_alone() {
+            self.desk.queue.push(self.cx.now, self.cx.unix_s(self.cx.now), ticket, TrackName::DEFAULT, None);
+            self.desk.queue.get(ticket).stages = Some(part);
+            return self.serve_at_once();
+        }
+        // The node of one of several shores holds stages for their turn, unless something urgent comes with them.
+        let is_mixed = part.records.iter().any(|it| !matches!(it.content, Content::Stage(_)));
+        let passed = if is_mixed { self.check_imported_stages(ticket, &part.records) } else { Ok(()) };
+        if let Err(refusal) = passed.and_then(|()| self.submit_to_node(ticket, part)) {
+            self.desk.refuse(&mut self.cx, ticket, &refusal);
+        }
+    }
+
+    fn submit_to_node(&mut self, ticket: Ticket, part: BundlePart) -> Result<(), Refusal> {
+        // One of several shores decides once it has read their log.
+        if self.cx.stands_alone() && desk::is_new_release(&self.cx, &part) {
+            self.proof().check()?;
+        }
+        self.desk.submit(&mut self.cx, ticket, part);
+        Ok(())
     }
 
     pub(super) fn review_what_awaits_boats(&mut self) {
@@ -66,10 +95,7 @@ impl Shore {
                 self.serve_at_once();
             }
             Request::Rollback(track, order) => self.enqueue(ticket, track, Some(order)),
-            Request::Bundle(part) => {
-                let proof = self.proof().check();
-                self.desk.let_in_bundle(&mut self.cx, ticket, part, proof);
-            }
+            Request::Bundle(part) => self.take_bundle(ticket, part),
         }
     }
 
@@ -79,49 +105,54 @@ impl Shore {
         self.serve_at_once();
     }
 
-    /// Carries out the orders that need no turn. A lone shore also refuses the stages that it would refuse in their turn.
+    /// Carries out the orders that need no turn, or whose turn it is. A lone shore also refuses the stages that it would
+    /// refuse in their turn.
     pub(super) fn serve_at_once(&mut self) {
-        let is_due = |it: &&Pending| it.is_urgent() || self.cx.stands_alone();
-        let due: Vec<_> = self
-            .desk
-            .queue
-            .ready()
-            .filter(is_due)
-            .map(|it| (it.ticket, self.desk.awaits_its_turn(it)))
-            .collect();
-        for (ticket, waits) in due {
-            if !waits {
-                self.serve(ticket);
-            } else if let Err(refusal) = self.check(ticket) {
-                self.desk.refuse(&mut self.cx, ticket, &refusal);
+        let stands_alone = self.cx.stands_alone();
+        for (ticket, turn, is_stage) in
+            Vec::from_iter(self.desk.queue.ready().map(|it| (it.ticket, it.turn(), it.is_stage())))
+        {
+            match turn {
+                Turn::Never => _ = self.serve(ticket),
+                _ if !stands_alone => {}
+                Turn::IfShared => _ = self.serve(ticket),
+                Turn::Always if is_stage => {
+                    if let Err(refusal) = self.check(ticket) {
+                        self.desk.refuse(&mut self.cx, ticket, &refusal);
+                    }
+                }
+                Turn::Always => {}
             }
         }
+        self.serve_in_turn();
         self.read_shared_log_now();
     }
 
-    /// Call only while nothing is being saved. Returns whether a lone shore's next order has had its turn.
-    pub(super) fn sign_next_order(&mut self) -> bool {
-        if self.desk.take_saved_stage() {
-            self.serve_at_once();
-            if self.cx.node.is_saving() {
-                return true;
+    /// Has a lone shore decide its orders, but for the stages, until one of them is being saved.
+    pub(super) fn serve_in_turn(&mut self) {
+        let waiting = self.desk.in_line(&self.cx).filter(|it| !it.is_stage());
+        for ticket in Vec::from_iter(waiting.map(|it| it.ticket)) {
+            if self.cx.node.is_saving_an_entry() {
+                return;
             }
+            self.serve(ticket);
         }
-        let next =
-            self.desk.in_line(&self.cx).next().map(|it| (it.ticket, self.cx.now - it.since, it.is_stage()));
-        let Some((ticket, waited, is_stage)) = next else { return false };
+    }
+
+    /// Call only while nothing is being saved. Returns whether a lone shore's next stage has had its turn.
+    pub(super) fn sign_next_order(&mut self) -> bool {
+        let next = self.desk.in_line(&self.cx).find(|it| it.is_stage());
+        let Some((ticket, waited)) = next.map(|it| (it.ticket, self.cx.now - it.since)) else { return false };
         let is_due = match self.recovery.has_met_a_boat() && self.proof().check().is_ok() {
             true => {
-                !is_stage
-                    || self.recovery.seek_echo_for_stage(&mut self.cx, Author::Operator)
-                    || waited >= WITNESS_TIMEOUT
+                self.recovery.seek_echo_for_stage(&mut self.cx, Author::Operator) || waited >= WITNESS_TIMEOUT
             }
             false => waited >= STAGE_ORDER_TIMEOUT,
         };
         is_due && self.serve(ticket)
     }
 
-    /// A stage that waited for a hung disk must not be signed after its command has given up.
+    /// An order that waited for a hung disk must not take effect after its command has given up.
     pub(super) fn refuse_overdue_orders(&mut self) {
         let overdue = self.desk.in_line(&self.cx).filter(|it| self.cx.now - it.since >= STAGE_ORDER_TIMEOUT);
         for ticket in Vec::from_iter(overdue.map(|it| it.ticket)) {
@@ -150,14 +181,24 @@ impl Shore {
             }
             match order {
                 Some(order) => self.obey(track, ticket, order)?,
-                None => {
-                    self.propose_records(self.cx.node.held_records(ticket)?, Author::Operator, Some(ticket))
-                }
+                None => self.take_records(ticket)?,
             }
             Ok(())
         });
         self.desk.queue.get(ticket).awaits_signer = matches!(result, Err(Refusal::AwaitingSigner(_)));
         result
+    }
+
+    fn take_records(&mut self, ticket: Ticket) -> Result<(), Refusal> {
+        if let Some(part) = self.desk.queue.get(ticket).stages.take() {
+            self.check_imported_stages(ticket, &part.records)?;
+            self.submit_to_node(ticket, part)?;
+        } else {
+            let records = self.cx.node.held_records(ticket)?;
+            self.check_imported_stages(ticket, &records)?;
+            self.propose_records(records, Author::Operator, Some(ticket));
+        }
+        Ok(())
     }
 
     /// Returns the order and its track, unless something has ruled it out, before it came or since.
@@ -167,7 +208,9 @@ impl Shore {
         self.follow_tracks();
         self.desk.check_caller(&self.cx, ticket)?;
         let caller = self.desk.caller(ticket).cloned();
-        approval::check(self.tracks[name].facts(&self.cx), self.desk.queue.get(ticket), caller.as_ref())?;
+        let giver =
+            Giver { caller: caller.as_ref(), may_miss_a_pause: self.recovery.unsure_of(name).is_some() };
+        approval::check(self.tracks[name].facts(&self.cx), self.desk.queue.get(ticket), giver)?;
         let order = Decider::new(&self.cx, &self.tracks[name]).check(self.desk.queue.get(ticket))?;
         if matches!(order, Some(Order::Hold { .. } | Order::Logs(_) | Order::Air { .. })) {
             self.signing.check_lists_can_carry(&self.cx)?;
@@ -178,7 +221,7 @@ impl Shore {
     fn obey(&mut self, track: TrackName, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         match Decider::new(&self.cx, &self.tracks[track]).decide(order)? {
             Decision::Enter(conclusion) => self.write_down(track, conclusion, Some(ticket)),
-            Decision::Stage(step) => self.stage(track, ticket, &step, Author::Operator)?,
+            Decision::Stage(step) => self.stage(track, ticket, &step, Source::Order)?,
             Decision::Retry(version, boats) => {
                 self.order_staged_boats(track, ticket, version, &boats, identity)?
             }
@@ -201,7 +244,7 @@ impl Shore {
         boats: &[String],
         recast: fn(Stage) -> Stage,
     ) -> Result<(), Refusal> {
-        self.check_may_stage(track, version)?;
+        self.check_may_stage(track, version, Source::Order)?;
         let stage = recast(rollout::stage_to_retry(self.facts(track), version, boats)?);
         let record = self.signing.sign(&self.cx, |key, trust| stage.sign(key, trust))?;
         self.issue(record, Author::Operator, ticket);

@@ -3,7 +3,7 @@
 use driftnet_node::Ticket;
 use driftnet_release::{Stage, TrackName, Version};
 
-use super::Shore;
+use super::{Shore, gate::Source};
 use crate::{
     air_orders,
     backhaul::Body,
@@ -23,6 +23,7 @@ impl Shore {
         if !self.cx.node.is_saving() {
             self.tidy_log();
         }
+        self.serve_in_turn();
         let cx = &mut self.cx;
         if cx.now >= self.map_at {
             self.map_at = cx.now + MAP_INTERVAL;
@@ -190,7 +191,7 @@ impl Shore {
         }
         // A holdback that cannot be ended now holds nothing up, and is tried again.
         let ending = self.tracks[name].judging.end_of_holdback(self.facts(name));
-        if ending.is_some_and(|step| self.advance(name, &step) == Ok(true)) {
+        if ending.is_some_and(|step| self.advance(name, &step, Source::Repeat) == Ok(true)) {
             return;
         }
         let Some(rollout) = self.cx.state.track(name).rollout() else { return };
@@ -199,7 +200,7 @@ impl Shore {
             Some(Move::End(ending)) => _ = self.conclude(name, [(version, AuditAction::Ended(ending))]),
             Some(Move::Sign(_)) if !self.facts(name).may_go_on(version) => {}
             Some(Move::Sign(step)) => {
-                if let Err(why) = self.advance(name, &step) {
+                if let Err(why) = self.advance(name, &step, Source::Plan) {
                     self.pause(name, version, &why);
                 }
             }
@@ -220,7 +221,7 @@ impl Shore {
     }
 
     /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
-    fn advance(&mut self, track: TrackName, step: &Step) -> Result<bool, Refusal> {
+    fn advance(&mut self, track: TrackName, step: &Step, source: Source) -> Result<bool, Refusal> {
         if self.tracks[track].judging.has_just_tried(self.cx.now, step)
             || !self.proof().knows_its_orders(track)?
             || !self.recovery.seek_echo_for_stage(&mut self.cx, Author::Shore)
@@ -228,7 +229,7 @@ impl Shore {
             return Ok(false);
         }
         let ticket = self.cx.node.ticket();
-        match self.stage(track, ticket, step, Author::Shore) {
+        match self.stage(track, ticket, step, source) {
             // A signer that fails has an alert of its own, and the rollout goes on when the signer does.
             Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_)) => return Ok(false),
             result => result?,
@@ -242,9 +243,10 @@ impl Shore {
         name: TrackName,
         ticket: Ticket,
         step: &Step,
-        by: Author,
+        source: Source,
     ) -> Result<(), Refusal> {
-        self.check_may_stage(name, step.staging.version)?;
+        self.check_may_stage(name, step.staging.version, source)?;
+        let by = if matches!(source, Source::Order) { Author::Operator } else { Author::Shore };
         let (track, is_in_charge) = (self.tracks[name].facts(&self.cx), self.is_in_charge());
         let draw = || rollout::draw_stage(track, step, &self.holds.on_hold(track, is_in_charge));
         let record = self.signing.sign_stage(&self.cx, track.ledger, step, draw)?;
@@ -252,19 +254,15 @@ impl Shore {
         Ok(())
     }
 
-    pub(super) fn check_may_stage(&self, track: TrackName, version: Version) -> Result<(), Refusal> {
-        if !self.recovery.has_met_a_boat() {
-            return Err(Refusal::NotRecovered);
-        }
-        self.tracks[track].judging.check_not_sick(self.facts(track), version)
-    }
-
     /// Call only while nothing is being saved. Returns whether a stage has been signed.
     pub(super) fn repeat_voided_stage(&mut self, name: TrackName) -> bool {
         let (judging, track) = self.tracks[name].judging_mut(&self.cx);
         let due = self.recovery.has_met_a_boat().then(|| judging.stage_to_repeat(track)).flatten();
         let Some((id, voided)) = due else { return false };
-        if !self.may_steer() || self.proof().knows_its_orders(name) != Ok(true) {
+        if !self.may_steer()
+            || self.proof().knows_its_orders(name) != Ok(true)
+            || self.check_may_stage(name, voided.version, Source::Repeat).is_err()
+        {
             return false;
         }
         // A signer that fails has an alert of its own.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use driftnet_base::Time;
 use driftnet_node::Ticket;
-use driftnet_release::{BoatId, Content, Record, TrackName, Verified};
+use driftnet_release::{BoatId, Content, Record, TrackName, Verified, Version};
 use driftnet_store::{Job, JobError};
 
 use super::{Shore, peers::several};
@@ -55,9 +55,6 @@ impl Shore {
             // where no restart takes it for a record and sends it.
             entry.basis.stage = Some(record.bytes.clone());
             return self.append(Some(self.cx.revision()), Proposal { entry, record: None, ticket });
-        }
-        if is_lone_stage {
-            self.desk.note_saving_a_stage();
         }
         self.append(None, Proposal { entry, record: Some(record), ticket });
     }
@@ -173,6 +170,10 @@ impl Shore {
         let mut entry = Entry::new(cx.unix_s(cx.now), version, action);
         entry.basis.named = ticket.and_then(|it| self.desk.queue.named_by(it)).map(Box::new);
         entry.basis.is_under_the_rule = entry.basis.named.is_some() && cx.state.approvals.are_required;
+        if entry.basis.named.is_some() || entry.action == (AuditAction::Published { by: Author::Operator }) {
+            let window_start = cx.node.ledgers().of(track).ok().map(|it| it.window_start());
+            entry.basis.forgotten_before = window_start.filter(|&it| it > Version::FACTORY);
+        }
         entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {

@@ -17,6 +17,7 @@ use self::boat::Boat;
 use crate::{
     backhaul,
     cluster::Patience,
+    decisions::approval,
     findings::Unproven,
     keys::{Credentials, SigningRequest},
     log::Token,
@@ -67,7 +68,8 @@ impl Station {
         }
     }
 
-    /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in.
+    /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in. Hand shore a bundle's stages
+    /// after the rest of it, and apart, since they wait for their turn and may be refused.
     pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
         match self {
             Self::Boat(boat) => boat.node.submit(now, bundle),
@@ -139,9 +141,10 @@ impl Station {
         if let Self::Shore(shore) = self { Some(&shore.context().state.tokens.valid) } else { None }
     }
 
-    /// Whether this is a shore at which each version needs a second person's approval.
-    pub fn needs_two_people(&self) -> bool {
-        matches!(self, Self::Shore(shore) if shore.context().state.approvals.are_required)
+    /// Why the station would refuse stages that this caller handed in, and that it lacks.
+    pub fn why_no_stages(&self, who: &Caller) -> Option<Refusal> {
+        let Self::Shore(shore) = self else { return None };
+        approval::check_may_import_stages(&shore.context().state, Some(who)).err()
     }
 
     /// Whether any token may be accepted. One of several shores must first have read their log.

@@ -65,7 +65,7 @@ pub struct FleetView {
     /// Whether each version needs a second person's approval.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_two_people: bool,
-    /// The newest few versions that wait for that, newest first.
+    /// The versions that wait for that, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unapproved: Vec<Unapproved>,
     /// Empty, except on the way to a command. See [`Self::with_stand_ins`].

@@ -11,7 +11,7 @@ use driftnet_release::{
     Score, Selection,
     verdict::{Better, Metric},
 };
-use driftnet_shore::{Course, Named, Pick, Picks, Plan, Refusal, Watch};
+use driftnet_shore::{Course, Named, Pick, Picks, Plan, Refusal, Watch, check_metric_count};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::ToSchema;
 
@@ -85,6 +85,7 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Err
 impl Rules {
     /// The order that names these rules, these labels and this course.
     pub fn parse(self, labels: SelectionArgs, course: Course) -> Result<Plan> {
+        check_metric_count(self.metric.len())?;
         let (mut drop, mut metrics) = (self.drop, Vec::new());
         for (at, rule) in self.metric.iter().enumerate() {
             let name = rule.name();

@@ -51,7 +51,7 @@ const NO_TOKENS: &str = "only shore has tokens, and it needs a moment after its 
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
     /// The loop fills in the fields that only the node knows.
-    About(About),
+    About(About, Caller),
     Status {
         patience: Patience,
         /// Whether it came by the API, and is in no hurry. A rollback's questions have no patience.
@@ -175,13 +175,12 @@ impl Server {
     fn serve(&self, mut stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(timers::REQUEST_TIMEOUT))?;
         stream.set_write_timeout(Some(timers::TRANSFER_TIMEOUT))?;
-        // Only shore has a certificate authority.
-        let receive = if self.about.pin.is_some() { wire::receive_at_shore } else { wire::receive };
+        let receive = if self.is_shore() { wire::receive_at_shore } else { wire::receive };
         let call: driftnet_control::Call = receive(&mut stream, wire::LARGEST_CALL)?;
         // The protocol loop holds back orders and bundles itself, since it keeps those that are rollbacks.
         if matches!(call.who, Who::Token(_))
             && call.request.role() != Some(Role::View)
-            && !matches!(call.request, Request::Order(_) | Request::Submit)
+            && !matches!(call.request, Request::Order(_) | Request::Submit | Request::Amend)
         {
             self.access.permit(&call.who, call.request.role())?;
             self.access.wait_for_witnesses()?;
@@ -189,14 +188,21 @@ impl Server {
         let (caller, track) = (self.access.permit(&call.who, call.request.role())?, call.track);
         let ask = |request| self.ask_about(track, stream, request);
         match call.request {
-            Request::About => ask(VerifiedRequest::About(self.about.clone())),
+            Request::About => {
+                let why_no_amendments = self.access.permit(&call.who, Request::Amend.role()).err();
+                let why_no_amendments = why_no_amendments.map(|why| why.to_string());
+                ask(VerifiedRequest::About(About { why_no_amendments, ..self.about.clone() }, caller))
+            }
             Request::Status => {
                 let is_poll = matches!(call.who, Who::Token(_)) && !matches!(call.patience, Patience::None);
                 ask(VerifiedRequest::Status { patience: call.patience, is_poll })
             }
             Request::Records => ask(VerifiedRequest::Records),
             Request::Outline => ask(VerifiedRequest::Outline),
-            Request::Order(order) => ask(VerifiedRequest::Order(order, caller)),
+            Request::Order(order) => {
+                order.check_size()?;
+                ask(VerifiedRequest::Order(order, caller))
+            }
             Request::Submit | Request::Amend => self.submit(stream, &call),
             Request::Delta(id) => self.download(stream, &call, |out| self.write_delta(stream, id, out)),
             Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
@@ -245,11 +251,26 @@ impl Server {
     }
 
     fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
-        let (reply, _asker) = post_call(&self.post, track, request);
-        match wait(stream, &reply)? {
+        match self.ask_even_in_vain(track, stream, request)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
         }
+    }
+
+    /// A refusal is a reply here, and no error.
+    fn ask_even_in_vain(
+        &self,
+        track: TrackName,
+        stream: &UnixStream,
+        request: VerifiedRequest,
+    ) -> Result<Reply> {
+        let (reply, _asker) = post_call(&self.post, track, request);
+        wait(stream, &reply)
+    }
+
+    /// Only shore has a certificate authority.
+    fn is_shore(&self) -> bool {
+        self.about.pin.is_some()
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use driftnet_control::{
     Reply, Request, Unanswered,
     bundle::{self, BundleReader},
@@ -16,9 +16,9 @@ use driftnet_host::{
     file_list::{self, Lines},
     timed,
 };
-use driftnet_node::{BundlePart, Ledgers};
-use driftnet_release::{Content, Record, ReleaseId, Rollback};
-use driftnet_shore::Listed;
+use driftnet_node::{BundlePart, Ledgers, Unconfirmed};
+use driftnet_release::{Content, Record, ReleaseId, Rollback, TrackName, Verified};
+use driftnet_shore::{Caller, Listed};
 
 use super::{Server, VerifiedRequest};
 use crate::station::timers;
@@ -45,16 +45,62 @@ impl Read for Upload<'_> {
     }
 }
 
+#[derive(Default)]
+struct Stages {
+    records: Vec<Verified<Record>>,
+    are_news: bool,
+}
+
+/// What has come of a bundle so far. Every reply is made here, so that no outcome hides what is not synced.
+#[derive(Default)]
+struct Progress {
+    /// Whether anything new has taken effect.
+    has_begun: bool,
+    /// Why some place lacks a part that is in force.
+    unsynced: Option<String>,
+    why_no_stages: Option<String>,
+}
+
+impl Progress {
+    /// Takes the answer to one part. Returns it if the rest of the bundle cannot follow.
+    fn note(&mut self, reply: Reply) -> Option<Reply> {
+        match reply {
+            Reply::Unsynced(why) => self.unsynced = Some(why),
+            Reply::Unknown(_) | Reply::Unfinished(_) => return Some(reply),
+            _ => {}
+        }
+        None
+    }
+
+    fn reply(self, ending: Result<Reply>) -> Result<Reply> {
+        let ending = match (ending, self.why_no_stages) {
+            (Ok(Reply::Done), Some(why)) if self.has_begun => Ok(Reply::Unfinished(format!(
+                "its stages are refused, since {why}. All else in it has taken effect, and so has any rollback"
+            ))),
+            (Ok(Reply::Done), Some(why)) => Err(anyhow!("its stages are refused, since {why}")),
+            (Err(error), _) if self.has_begun && !error.is::<Unanswered>() => {
+                Ok(Reply::Unfinished(format!("{PARTLY_DONE}: {error:#}")))
+            }
+            (ending, _) => ending,
+        };
+        let Some(unsynced) = self.unsynced else { return ending };
+        let also = format!("As for what has taken effect, {}", Unconfirmed::Unsynced(unsynced.clone()));
+        match ending {
+            Ok(Reply::Unfinished(why)) => Ok(Reply::Unfinished(format!("{why}. {also}"))),
+            Ok(Reply::Unknown(why)) => Ok(Reply::Unknown(format!("{why}. {also}"))),
+            Ok(_) => Ok(Reply::Unsynced(unsynced)),
+            Err(error) if error.is::<Unanswered>() => Err(error),
+            Err(error) => Err(anyhow!("{error:#}. {also}")),
+        }
+    }
+}
+
 impl Server {
     pub(super) fn submit(&self, stream: &UnixStream, call: &driftnet_control::Call) -> Result<Reply> {
         stream.set_read_timeout(Some(timers::TRANSFER_TIMEOUT))?;
-        let mut has_begun = false;
-        match self.submit_parts(stream, call, &mut has_begun) {
-            Err(error) if has_begun && !error.is::<Unanswered>() => {
-                Ok(Reply::Unfinished(format!("{PARTLY_DONE}: {error:#}")))
-            }
-            reply => reply,
-        }
+        let mut progress = Progress::default();
+        let ending = self.submit_parts(stream, call, &mut progress);
+        progress.reply(ending)
     }
 
     /// Each part of the bundle has taken effect before the next is read.
@@ -62,31 +108,18 @@ impl Server {
         &self,
         stream: &UnixStream,
         call: &driftnet_control::Call,
-        has_begun: &mut bool,
+        progress: &mut Progress,
     ) -> Result<Reply> {
         let known = driftnet_control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
         let mut bundle = BundleReader::new(
             Upload { server: self, stream, told_at: Instant::now() },
             Some(known.trust().clone()),
         )?;
-        let mut reply = Reply::Done;
         let (mut brought, mut last_asked) = (BTreeSet::new(), None);
-        let mut refusal = None;
         while let Some(mut part) = bundle.next_part()? {
-            let mut has_news = true;
-            if let Some(why) = self.access.why_no_stages(&call.who).filter(|_| has_stages(&part)) {
-                let mut ledgers =
-                    driftnet_control::ledgers_from(self.ask(stream, VerifiedRequest::Records)?)?;
-                let news = bundle::news(&mut ledgers, part.records.clone());
-                refusal = refusal.or(news.iter().any(|it| is_stage(it)).then_some(why));
-                has_news = !news.iter().all(|it| is_stage(it));
-                part.records.retain(|it| !is_stage(it));
-                if part.records.is_empty() {
-                    continue;
-                }
-            }
             let own = part.records.iter().filter(|it| !it.content.is_roots());
             brought.extend(own.map(|it| it.content.release().map(|it| it.id())));
+            let (stages, has_news) = self.take_out_stages(stream, &mut part)?;
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
             let mut news = part.records.iter().filter(|it| would_change(&known, it)).peekable();
@@ -107,14 +140,18 @@ impl Server {
                     continue;
                 }
             }
-            match self.ask(stream, VerifiedRequest::Submit(part, caller))? {
-                unsynced @ Reply::Unsynced(_) => reply = unsynced,
-                last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
-                _ => {}
+            if !part.records.is_empty()
+                && let Some(last) =
+                    progress.note(self.ask(stream, VerifiedRequest::Submit(part, caller.clone()))?)
+            {
+                return Ok(last);
             }
             let completed = release.filter(|_| !is_records && bundle.is_between_deltas());
             completed.filter(|_| !bundle.is_export()).map(|it| self.ensure_taken(stream, it)).transpose()?;
-            *has_begun |= is_news || completed.is_some();
+            progress.has_begun |= is_news || completed.is_some();
+            if let Some(last) = self.submit_stages(stream, stages, caller, progress)? {
+                return Ok(last);
+            }
         }
         for rollback in bundle.fulfilled() {
             if !bundle.is_export() {
@@ -123,17 +160,49 @@ impl Server {
             let line = Listed::RolledBack(rollback.epoch, rollback.version).line(known.of(rollback.track)?);
             self.merge_file_list([line].into())?;
         }
-        if let Some(why) = refusal {
-            ensure!(*has_begun, "its stages are refused, since {why}");
-            return Ok(Reply::Unfinished(format!(
-                "its stages are refused, since {why}. All else in it has taken effect, and so has any rollback"
-            )));
-        }
-        match (reply, &Vec::from_iter(brought)[..]) {
-            (Reply::Done, &[Some(release)]) if !bundle.is_export() => {
+        match Vec::from_iter(brought)[..] {
+            [Some(release)] if !bundle.is_export() && progress.unsynced.is_none() => {
                 self.ask(stream, VerifiedRequest::SecondCopy(release))
             }
-            (reply, _) => Ok(reply),
+            _ => Ok(Reply::Done),
+        }
+    }
+
+    /// Shore takes stages only in their turn, and a rollback that came with them must not wait for that. Returns those that
+    /// shore has or would keep, and whether the rest of the part may be news.
+    fn take_out_stages(&self, stream: &UnixStream, part: &mut BundlePart) -> Result<(Stages, bool)> {
+        if !self.is_shore() || !part.records.iter().any(|it| is_stage(it)) {
+            return Ok((Stages::default(), true));
+        }
+        let mut ledgers = driftnet_control::ledgers_from(self.ask(stream, VerifiedRequest::Records)?)?;
+        let news = bundle::news(&mut ledgers, part.records.clone());
+        let stages = part.records.extract_if(.., |it| is_stage(it));
+        let records = stages.filter(|it| ledgers.record(it.id.into()).is_some()).collect();
+        let are_news = news.iter().any(|it| is_stage(it));
+        Ok((Stages { records, are_news }, !news.iter().all(|it| is_stage(it))))
+    }
+
+    /// Returns the reply, if the rest of the bundle cannot follow. It can after a refusal.
+    fn submit_stages(
+        &self,
+        stream: &UnixStream,
+        Stages { records, are_news }: Stages,
+        caller: Caller,
+        progress: &mut Progress,
+    ) -> Result<Option<Reply>> {
+        if records.is_empty() {
+            return Ok(None);
+        }
+        let request = VerifiedRequest::Submit(BundlePart { records, chunks: Vec::new() }, caller);
+        match self.ask_even_in_vain(TrackName::DEFAULT, stream, request)? {
+            Reply::Refused(why) => {
+                progress.why_no_stages = progress.why_no_stages.take().or(are_news.then_some(why));
+                Ok(None)
+            }
+            reply => {
+                progress.has_begun |= are_news;
+                Ok(progress.note(reply))
+            }
         }
     }
 
@@ -178,12 +247,42 @@ fn is_stage(record: &Record) -> bool {
     matches!(record.content, Content::Stage(_))
 }
 
-fn has_stages(part: &BundlePart) -> bool {
-    part.records.iter().any(|it| is_stage(it))
-}
-
 /// A station drops a declaration that a later one replaces, so it lacks some records that are no news.
 fn would_change(known: &Ledgers, record: &Record) -> bool {
     let is_replaced = matches!(&record.content, Content::Declaration(it) if known.trust().has_replaced(it));
     !is_replaced && known.record(record.id.into()).is_none()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_ending_hides_a_part_that_is_not_synced() {
+        let endings: [fn() -> Result<Reply>; _] = [
+            || Ok(Reply::Done),
+            || Ok(Reply::Unfinished("kept".into())),
+            || Ok(Reply::Unknown("no answer".into())),
+            || Err(anyhow!("cut short")),
+        ];
+        for ending in endings {
+            for (has_begun, why_no_stages) in
+                [(true, None), (true, Some("the rule")), (false, Some("the rule"))]
+            {
+                let mut progress =
+                    Progress { has_begun, unsynced: None, why_no_stages: why_no_stages.map(Into::into) };
+                assert!(
+                    progress
+                        .note(Reply::Unsynced("read-only".into()))
+                        .or(progress.note(Reply::Done))
+                        .is_none()
+                );
+                let told = match progress.reply(ending()) {
+                    Ok(Reply::Unsynced(why) | Reply::Unfinished(why) | Reply::Unknown(why)) => why,
+                    other => other.err().map(|it| it.to_string()).unwrap_or_default(),
+                };
+                assert!(told.contains("read-only"), "{told}");
+            }
+        }
+    }
 }

@@ -1,4 +1,6 @@
-//! Whether versions need a second person's approval, who published each recent one, and whose rollouts are approved.
+//! Whether versions need a second person's approval, who published each, and whose rollouts are approved.
+//!
+//! A version is kept until boats have forgotten it, since shore can stage it until then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,9 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Tokens;
 use crate::log::{AuditAction, Author, Entry, Position};
-
-/// Of each track. Stations have cleared older versions away.
-const MOST_VERSIONS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -47,6 +46,13 @@ impl Approvals {
     pub(super) fn apply(&mut self, entry: &Entry, tokens: &Tokens) {
         let (track, version, at) = (entry.track, entry.version, entry.position());
         let is_begun = matches!(entry.action, AuditAction::Began(_));
+        if let (Some(first), Some(versions)) = (entry.basis.forgotten_before, self.tracks.get_mut(&track)) {
+            // The rollout under way may be of such a version, and must end for that reason and no other.
+            let last_approved = versions.values().filter_map(|it| it.approved.clone()).max();
+            versions.retain(|&it, known| {
+                it >= first || known.approved.is_some() && known.approved == last_approved
+            });
+        }
         match entry.action {
             AuditAction::TwoPeople { is_required } => {
                 (self.are_required, self.ruled_at) = (is_required, Some(at))
@@ -54,7 +60,7 @@ impl Approvals {
             AuditAction::Published { by: Author::Operator } => {
                 self.touch(track, version).publishers.insert(tokens.person(entry.who.as_deref()));
             }
-            // A thief's numbers can be far ahead, and must not crowd out the later ones.
+            // The number can go to another release.
             AuditAction::Withdrawn { .. } => _ = self.tracks.get_mut(&track).map(|it| it.remove(&version)),
             _ if entry.approved.is_some() && is_begun => {
                 self.touch(track, version).approved = Some((at, entry.approved.clone()))
@@ -91,11 +97,7 @@ impl Approvals {
     }
 
     fn touch(&mut self, track: TrackName, version: Version) -> &mut OfVersion {
-        let versions = self.tracks.entry(track).or_default();
-        if versions.len() >= MOST_VERSIONS && !versions.contains_key(&version) {
-            versions.pop_first();
-        }
-        versions.entry(version).or_default()
+        self.tracks.entry(track).or_default().entry(version).or_default()
     }
 }
 
@@ -136,6 +138,19 @@ mod tests {
             let approvals = State::of(&entries).approvals;
             assert!(approvals.are_required && approvals.publishers(TrackName::DEFAULT, TWO).eq(["token ci"]));
             assert_eq!(approvals.approved_digest(TrackName::DEFAULT, TWO), Some("d"));
+        }
+    }
+
+    #[test]
+    fn a_version_leaves_the_table_once_boats_have_forgotten_it() {
+        let published = |version, forgotten_before| {
+            let mut entry = Entry::new(0, Version(version), AuditAction::Published { by: Author::Operator });
+            entry.basis.forgotten_before = Some(Version(forgotten_before));
+            entry
+        };
+        for (forgotten_before, kept) in [(3, &[2, 3, 99][..]), (4, &[2, 99])] {
+            let approvals = State::of(&log([published(3, 2), published(99, forgotten_before)])).approvals;
+            assert!(approvals.tracks[&TrackName::DEFAULT].keys().map(|it| &it.0).eq(kept));
         }
     }
 

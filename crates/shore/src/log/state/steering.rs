@@ -3,7 +3,7 @@
 //! A pause belongs to a version, and lasts until it is resumed or rolled back. It outlasts the rollout, since shore would
 //! otherwise go on with that version by itself: when the rollout is begun again, or when its holdback is over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,11 @@ use super::settings::Settings;
 use crate::{
     findings::Alert,
     log::{AuditAction, Author, Ending, Entry, Position},
-    orders::{Named, Picks, Rollout},
+    orders::{Named, Picks, Refusal, Rollout},
 };
+
+/// With more than these, a pause counts as not its publisher's alone.
+const MOST_PAUSERS: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -22,6 +25,10 @@ pub(crate) struct Steering {
     /// The paused versions, but for that of the rollout under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     also_paused: BTreeSet<Version>,
+    /// For each paused version, all who have paused it since it was last resumed. It has no entry here if shore itself is
+    /// among them, or if the log cannot tell.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    paused_by: BTreeMap<Version, BTreeSet<String>>,
     /// The versions that have been resumed since the last restore.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     resumed: BTreeSet<Version>,
@@ -56,6 +63,9 @@ impl Steering {
         let (at, version) = (entry.position(), entry.version);
         self.settings.apply(entry, self.rollout.as_ref().filter(|it| it.version == version));
         self.keeps_pauses |= entry.basis.keeps_pause;
+        if entry.action == AuditAction::Paused {
+            self.note_pauser(version, entry.who.as_ref());
+        }
         match &entry.action {
             AuditAction::Began(plan) => {
                 let paused = self.keeps_pauses && self.is_paused(version);
@@ -106,6 +116,37 @@ impl Steering {
             AuditAction::Amended { number, .. } => _ = self.next_amendment.get_or_insert(*number),
             _ => {}
         }
+        self.tidy(entry.basis.forgotten_before);
+    }
+
+    /// Call before the pause takes effect.
+    fn note_pauser(&mut self, version: Version, who: Option<&String>) {
+        let earlier =
+            if self.is_paused(version) { self.paused_by.remove(&version) } else { Some(BTreeSet::new()) };
+        if let (Some(mut pausers), Some(who)) = (earlier.filter(|it| it.len() < MOST_PAUSERS), who) {
+            pausers.insert(who.clone());
+            self.paused_by.insert(version, pausers);
+        }
+    }
+
+    /// Whose pauses a resume of this version would end. `None` if it may end one of shore's own, or one that the log lacks.
+    pub fn pausers(&self, version: Version) -> Option<BTreeSet<String>> {
+        match self.is_paused(version) {
+            true => self.paused_by.get(&version).cloned(),
+            false => self.rollout_of(version).map(|_| BTreeSet::new()),
+        }
+    }
+
+    /// Refuses an order that names more boats than the settings have room for.
+    pub fn check_room_for(&self, version: Version, order: &Named) -> Result<(), Refusal> {
+        self.settings.check_room_for(version, order)
+    }
+
+    fn tidy(&mut self, forgotten_before: Option<Version>) {
+        let mut paused_by = std::mem::take(&mut self.paused_by);
+        paused_by.retain(|&version, _| self.is_paused(version));
+        self.paused_by = paused_by;
+        self.settings.trim(self.rollout.as_ref().map(|it| it.version), forgotten_before);
     }
 
     /// Pauses this `track` again after an entry whose writer did not know of a restore, and so of what that may have lost.
@@ -177,6 +218,16 @@ impl Steering {
         merged.resumed.extend(&earlier.resumed);
         merged.settings.merge(&earlier.settings);
         merged.keeps_pauses |= earlier.keeps_pauses;
+        // Either side may lack the other's pause, unless both end with the same one.
+        let (one, other) = (&later.paused_by, &earlier.paused_by);
+        merged
+            .paused_by
+            .extend(other.iter().filter(|_| one.is_empty()).map(|(&version, it)| (version, it.clone())));
+        merged.paused_by.retain(|&version, _| {
+            let is_paused_in_both = later.is_paused(version) && earlier.is_paused(version);
+            !is_paused_in_both || later.switch == earlier.switch || one.get(&version) == other.get(&version)
+        });
+        merged.tidy(None);
         merged
     }
 
@@ -185,6 +236,9 @@ impl Steering {
     }
 
     fn flip(&mut self, switch: Switch) {
+        if switch.version.is_none() {
+            self.paused_by.clear();
+        }
         match &mut self.rollout {
             Some(rollout) if switch.version.is_some_and(|version| version != rollout.version) => return,
             Some(rollout) => rollout.paused = switch.paused,
