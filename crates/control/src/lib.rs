@@ -23,7 +23,7 @@ pub mod operations;
 mod requests;
 pub mod status;
 
-pub use client::Client;
+pub use client::{Client, Presence};
 pub use requests::{
     About, Call, Denied, RadioTraffic, Refused, Reply, Request, Silent, Traffic, Unanswered, Who,
     ledgers_from, wire,

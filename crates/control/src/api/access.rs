@@ -2,7 +2,7 @@
 //! for the loop, and no stranger can give the loop any work.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Condvar, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -25,14 +25,19 @@ struct Known {
     tokens: Option<Tokens>,
     /// See [`Station::takes_tokens`](driftnet_shore::Station::takes_tokens).
     is_ready: bool,
+    /// See [`Station::revoked_if_cut_off`](driftnet_shore::Station::revoked_if_cut_off).
+    only_revoked: Option<VecDeque<TokenHash>>,
     /// See [`Station::awaited_witnesses`](driftnet_shore::Station::awaited_witnesses).
     awaited_witnesses: Option<Unproven>,
 }
 
 impl Access {
-    pub fn update(&self, tokens: &Tokens, is_ready: bool) {
+    pub fn update(&self, tokens: &Tokens, is_ready: bool, only_revoked: Option<&VecDeque<TokenHash>>) {
         let mut known = self.lock();
         known.is_ready = is_ready;
+        if known.only_revoked.as_ref() != only_revoked {
+            known.only_revoked = only_revoked.cloned();
+        }
         if known.tokens.as_ref() != Some(tokens) {
             known.tokens = Some(tokens.clone());
         }
@@ -67,8 +72,11 @@ impl Access {
 
     pub fn token(&self, hash: &TokenHash) -> Result<Token, Denied> {
         let known = self.lock();
-        let token = known.tokens.as_ref().and_then(|tokens| tokens.get(hash));
-        token.filter(|token| known.is_ready && !token.is_suspended).cloned().ok_or(Denied::UnknownToken)
+        match known.tokens.as_ref().filter(|_| known.is_ready).ok_or(Denied::NotReady)?.get(hash) {
+            Some(token) if !token.is_suspended => Ok(token.clone()),
+            None if known.only_revoked.as_ref().is_some_and(|it| !it.contains(hash)) => Err(Denied::NotReady),
+            _ => Err(Denied::UnknownToken),
+        }
     }
 
     /// The tokens that are not revoked, in the order of their names.
@@ -125,6 +133,29 @@ mod tests {
     fn a_local_order_cannot_be_put_down_to_a_token() {
         let logged = |name: &str| Access::default().permit(&Who::User(name.into()), None).unwrap().name;
         assert_eq!(["ana", "token ci", "to\nken ci"].map(logged), ["ana", "\"token ci\"", "\"token ci\""]);
+    }
+
+    #[test]
+    fn a_token_is_called_wrong_only_by_a_shore_that_can_tell() {
+        let token = |is_suspended| {
+            let stored = serde_json::json!({ "name": "ci", "role": "view", "made_unix_s": 0, "is_suspended": is_suspended });
+            serde_json::from_value::<Token>(stored).unwrap()
+        };
+        let hashes = ["valid", "suspended", "revoked", "unknown"].map(|it| TokenHash(it.into()));
+        let tokens = Tokens::from([(hashes[0].clone(), token(false)), (hashes[1].clone(), token(true))]);
+        let statuses = |is_ready, only_revoked| {
+            let access = Access::default();
+            access.update(&tokens, is_ready, only_revoked);
+            hashes.clone().map(|hash| match access.permit(&Who::Token(hash), Some(Role::View)) {
+                Ok(_) => 200,
+                Err(Denied::NotReady) => 503,
+                Err(_) => 401,
+            })
+        };
+        let revoked = VecDeque::from([hashes[2].clone()]);
+        assert_eq!(statuses(true, None), [200, 401, 401, 401]);
+        assert_eq!(statuses(true, Some(&revoked)), [200, 401, 401, 503]);
+        assert_eq!(statuses(false, None), [503; 4]);
     }
 
     /// A known limit: any other local name is the caller's own word.

@@ -1,5 +1,6 @@
 //! A command's way to a station: by the control socket, or by the API of one of the fleet's shores.
 
+mod hang_up;
 mod timers;
 
 use std::{
@@ -19,6 +20,8 @@ use driftnet_node::{Ledger, Ledgers, Unconfirmed};
 use driftnet_release::{BoatId, TrackName, Version};
 use driftnet_shore::{BoatLog, FleetView, Order, Patience, Token};
 
+pub use self::hang_up::Presence;
+use self::hang_up::WhilePresent;
 use crate::{
     api::{Link, Shores},
     bundle::{SHORT_BUNDLE, has_a_delta},
@@ -44,6 +47,7 @@ pub struct Client {
     /// The tracks that have an `activate`.
     with_activate: Vec<TrackName>,
     shortcut: Option<Arc<Shortcut>>,
+    while_present: Option<WhilePresent>,
 }
 
 /// Gives the reply to a request for a track's status, within a time limit.
@@ -57,7 +61,7 @@ enum Way {
 
 /// A connection on which nothing has been asked yet.
 enum Connection<'a> {
-    Socket(UnixStream),
+    Socket(UnixStream, Option<&'a WhilePresent>),
     Api(&'a Shores, Link),
 }
 
@@ -83,6 +87,7 @@ impl Client {
             track,
             with_activate: Vec::new(),
             shortcut: None,
+            while_present: None,
         }
     }
 
@@ -95,6 +100,10 @@ impl Client {
     /// For the web server, which asks with no more rights than its caller has.
     pub fn on_behalf_of(&self, who: Who) -> Self {
         Self { who, ..self.clone() }
+    }
+
+    pub fn while_present(self, caller: &Presence) -> Self {
+        Self { while_present: Some(caller.watch()), ..self }
     }
 
     /// The station's data folder, if the station is on this computer.
@@ -328,7 +337,7 @@ impl Client {
 
     fn connect(&self) -> Result<Connection<'_>> {
         match &self.way {
-            Way::Socket(sockets) => connect_to(sockets).map(Connection::Socket),
+            Way::Socket(sockets) => Ok(Connection::Socket(connect_to(sockets)?, self.while_present.as_ref())),
             Way::Api(shores) => Ok(Connection::Api(shores, shores.connect(self.timeout)?)),
         }
     }
@@ -354,15 +363,16 @@ impl Connection<'_> {
         timeout: Duration,
     ) -> Result<Reply> {
         let upload = &mut BufReader::with_capacity(UPLOAD_BUFFER, upload);
-        let mut stream = match self {
+        let (mut stream, while_present) = match self {
             Self::Api(shores, link) => return shores.exchange(link, call, upload, download, timeout),
-            Self::Socket(stream) => stream,
+            Self::Socket(stream, while_present) => (stream, while_present),
         };
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
         let sent = wire::send(&mut stream, call).and_then(|()| io::copy(upload, &mut stream));
         // A station that refuses a bundle stops reading it, and its reply says more than the broken pipe.
         let _ = stream.shutdown(Shutdown::Write);
+        while_present.into_iter().for_each(|it| it.keep_open(&stream));
         wire::receive_reply(&mut stream, download).map_err(|error| sent.err().map_or(error, Into::into))
     }
 }

@@ -122,6 +122,12 @@ pub enum Denied {
     UnknownToken,
     #[error("{0}")]
     Forbidden(String),
+    /// This says nothing about the token. It leaves the web server as the status 503, which commands take for silence.
+    #[error(
+        "shore cannot tell whether the token stands: it is still starting, or has not reached etcd or its second place \
+         since it started or since another shore made or revoked a token; a rollback on shore's own computer still works"
+    )]
+    NotReady,
 }
 
 /// The station took an order, and died or fell silent. The order may be in force.

@@ -59,6 +59,7 @@ pub fn version_of(entry: &Entry) -> Option<Version> {
             | OlderInDoubt(it)
             | Stuck(it)
             | PlanLost(it)
+            | RollbackRefused { version: it, .. }
             | UnrecordedRollback(it)
             | CannotRecall(it) => Some(it),
             _ => None,
@@ -172,6 +173,9 @@ pub(super) fn remedy(alert: &Alert) -> &'static str {
         Alert::CannotRecall(_) => {
             "Shore goes on trying. See to the rollout key, or give `driftnet rollback --key` another way to it"
         }
+        Alert::RollbackRefused { .. } => {
+            "Give the rollback again if it is still wanted. Staging or resuming that version, or a newer one, ends this alert"
+        }
         Alert::TokensSuspended => {
             "At shore, revoke any in `driftnet token list` that you had revoked, and give `driftnet token confirm`"
         }
@@ -215,6 +219,9 @@ pub(super) fn trouble(alert: &Alert) -> String {
         Alert::SignerFails(why) => format!("shore can neither stage nor recall: {why}"),
         Alert::CannotRecall(version) => {
             format!("version {version} is sick, and shore cannot sign its rollback")
+        }
+        Alert::RollbackRefused { version, why } => {
+            format!("a rollback of version {version} was refused after its caller had gone: {why}")
         }
         Alert::TokensSuspended => "shore refuses the tokens from before its restore".into(),
         Alert::CannotSave => "shore cannot save in its data folder".into(),

@@ -287,6 +287,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             Alert::NoRolloutKey
             | Alert::SignerFails(_)
             | Alert::CannotRecall(_)
+            | Alert::RollbackRefused { .. }
             | Alert::CannotSave
             | Alert::TokensSuspended
             | Alert::Stuck(_)

@@ -41,7 +41,9 @@ impl Operator {
 
     /// Call at each turn of the loop, since another shore may have made or revoked a token.
     pub fn share_tokens(&self, node: &Station) {
-        node.tokens().into_iter().for_each(|tokens| self.access.update(tokens, node.takes_tokens()));
+        node.tokens()
+            .into_iter()
+            .for_each(|tokens| self.access.update(tokens, node.takes_tokens(), node.revoked_if_cut_off()));
         self.access.set_awaited_witnesses(node.awaited_witnesses());
     }
 
@@ -107,6 +109,9 @@ impl Operator {
         now: Time,
     ) -> Time {
         let may_answer = |node: &Station, it: &Question| node.may_answer(now, it.asked_at, it.patience);
+        for (&ticket, _) in self.waiting.iter().filter(|(_, (answer, _))| !answer.is_awaited()) {
+            node.handle_caller_gone(ticket);
+        }
         self.questions.retain(|it| it.answer.is_awaited());
         if let Some((question, is_poll)) = self.questions.take(now, |it| may_answer(node, it)) {
             let began = Instant::now();

@@ -124,13 +124,6 @@ async fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Op
             if header(headers, "prefer") != Some("wait=0") {
                 access.wait_until_ready().await;
             }
-            if !access.is_ready() {
-                return Err(HttpError::new(
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    "shore is still starting, or has not reached etcd or its second place since it started or since \
-                     another shore revoked a token; a rollback on shore's own computer still works",
-                ));
-            }
             access.token(&hash)?;
             Ok(Some(Who::Token(hash)))
         }

@@ -193,6 +193,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("no_rollout_key", count(|alert| *alert == Alert::NoRolloutKey)),
         ("signer_fails", count(|alert| matches!(alert, Alert::SignerFails(_)))),
         ("cannot_recall", count(|alert| matches!(alert, Alert::CannotRecall(_)))),
+        ("rollback_refused", count(|alert| matches!(alert, Alert::RollbackRefused { .. }))),
         ("cannot_save", count(|alert| *alert == Alert::CannotSave)),
         ("tokens_suspended", count(|alert| *alert == Alert::TokensSuspended)),
         ("stuck", count(|alert| matches!(alert, Alert::Stuck(_)))),

@@ -7,6 +7,7 @@
 //! | `web.listen`, plain HTTP | Metrics. At shore everything else too, but only on loopback. |
 //! | `api.listen`, HTTPS | Everything, to whoever has a token. |
 
+mod activity;
 mod connections;
 mod guard;
 mod local_user;

@@ -15,7 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use driftnet_control::{
-    Client, Denied, Silent, Unanswered, Who,
+    Client, Denied, Presence, Silent, Unanswered, Who,
     api::{Access, bodies::BodyWriter},
 };
 use driftnet_host::Unfinished;
@@ -27,7 +27,13 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{runtime::Handle, sync::Semaphore, task, time::timeout};
 use utoipa::IntoParams;
 
-use super::{guard::Visitor, local_user::Ends, snapshots::Latest, timers};
+use super::{
+    activity::{Activity, Purpose},
+    guard::Visitor,
+    local_user::Ends,
+    snapshots::Latest,
+    timers,
+};
 use crate::panics;
 
 /// Room for an order that names each of 10,000 boats.
@@ -113,6 +119,7 @@ pub struct Holder {
     /// The track that the request names, if it names one.
     pub track: Option<TrackName>,
     who: Who,
+    activity: Activity,
     site: Site,
 }
 
@@ -145,6 +152,7 @@ impl FromRequestParts<Site> for MayLook {
         Ok(Self(Holder {
             track: None,
             who: who.unwrap_or(Who::Dashboard(String::new())),
+            activity: parts.extensions.get().cloned().unwrap_or_default(),
             site: site.clone(),
         }))
     }
@@ -159,7 +167,12 @@ impl Holder {
             .ok_or_else(HttpError::no_token)?;
         site.access.permit(&who, Some(role))?;
         let Query(OnTrack { track }) = Query::try_from_uri(&parts.uri).map_err(HttpError::bad_request)?;
-        Ok(Self { track, who, site: site.clone() })
+        Ok(Self {
+            track,
+            who,
+            activity: parts.extensions.get().cloned().unwrap_or_default(),
+            site: site.clone(),
+        })
     }
 
     /// Runs `work` on a thread that may block, once the lane has room.
@@ -168,7 +181,8 @@ impl Holder {
         lane: Lane,
         work: impl FnOnce(&Client) -> Result<T> + Send + 'static,
     ) -> Result<T, HttpError> {
-        Ok(self.begin(lane, work).await?.await??)
+        let caller = Presence::default();
+        Ok(self.begin(lane, &caller, work).await?.await??)
     }
 
     /// Like [`ask`](Self::ask), for work that writes the response's body. An error after the first write breaks the body off.
@@ -181,18 +195,22 @@ impl Holder {
         let write = move |station: &Client| {
             work(station, &mut writer).inspect_err(|_| writer.fail(io::ErrorKind::UnexpectedEof.into()))
         };
-        let (writing, mut frames) = (self.begin(lane, write).await?, body.into_data_stream());
+        let caller = Presence::default();
+        let (writing, mut frames) = (self.begin(lane, &caller, write).await?, body.into_data_stream());
         match frames.next().await {
             Some(Ok(first)) => Ok(Body::from_stream(stream::iter([Ok(first)]).chain(frames))),
             _ => Ok(writing.await?.map(|()| Body::empty())?),
         }
     }
 
+    /// The server drops a request's future, and so `caller`, if its connection ends. Shore must know that of a rollback.
     async fn begin<T: Send + 'static>(
         &self,
         lane: Lane,
+        caller: &Presence,
         work: impl FnOnce(&Client) -> Result<T> + Send + 'static,
     ) -> Result<task::JoinHandle<Result<T>>, HttpError> {
+        self.activity.note(if lane == Lane::Question { Purpose::Poll } else { Purpose::Other });
         let busy = |_| {
             HttpError::new(
                 StatusCode::TOO_MANY_REQUESTS,
@@ -206,6 +224,7 @@ impl Holder {
         };
         let station =
             self.site.station.on_behalf_of(self.who.clone()).on_track(self.track.unwrap_or_default());
+        let station = if lane == Lane::Urgent { station.while_present(caller) } else { station };
         Ok(task::spawn_blocking(move || {
             let _turn = turn;
             panics::contain(|| work(&station))?
@@ -279,6 +298,7 @@ impl<E: Into<anyhow::Error>> From<E> for HttpError {
         let status = match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {
             (Some(Status(status, _)), ..) => *status,
             (_, Some(Denied::UnknownToken), _) => StatusCode::UNAUTHORIZED,
+            (_, Some(Denied::NotReady), _) => StatusCode::SERVICE_UNAVAILABLE,
             (_, Some(Denied::Forbidden(_)), _) => StatusCode::FORBIDDEN,
             (.., Some(LedgerError::Unknown(_) | LedgerError::NoSuchTrack { .. })) => StatusCode::NOT_FOUND,
             _ if error.is::<Unfinished>() => StatusCode::INTERNAL_SERVER_ERROR,

@@ -21,3 +21,6 @@ pub(super) const JSON_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request waits for its turn, if its caller has too many under way.
 pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After any request but a poll, the next step of a command is on its way, or the reply still is. So the connection counts as
+/// idle only after this long.
+pub(super) const NEXT_STEP: Duration = Duration::from_secs(5);

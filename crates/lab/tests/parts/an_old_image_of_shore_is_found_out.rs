@@ -8,7 +8,7 @@ use driftnet_node::{
     BundlePart, Ticket,
     wire::{Message, RollCall},
 };
-use driftnet_release::{BoatId, Checkpoint, Echo, EntryMark, Epoch, Licence, TrackName};
+use driftnet_release::{BoatId, Checkpoint, Echo, EntryMark, Epoch, Licence, TrackName, Version};
 use driftnet_shore::*;
 
 use crate::shore_alone::{fleet::*, *};
@@ -213,6 +213,90 @@ fn a_tokens_rollback_is_kept_and_signed_at_the_first_answer() {
     harbour.shore.wait(600);
     harbour.assert_refused(ticket, "signs it when a boat answers");
     assert!(!harbour.shore.is_rolled_back());
+    harbour.meet(1, 1);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn a_kept_rollback_is_tried_until_the_signer_signs_it() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart_with_an_outside_key();
+    harbour.give(Order::Abort(NEW), token());
+    harbour.shore.wait(15);
+    harbour.shore.signer.mood = Mood::Fails;
+    harbour.meet(3, 30);
+    assert!(!harbour.shore.is_rolled_back() && harbour.shore.signer.calls < 20);
+    harbour.shore.signer.mood = Mood::Signs;
+    harbour.meet(3, 7);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn and_so_is_one_whose_caller_has_left_and_no_stage_passes_it() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart_with_an_outside_key();
+    harbour.meet(3, 5);
+    harbour.shore.signer.mood = Mood::Hangs;
+    let ticket = harbour.give(Order::Abort(NEW), OPERATOR.into());
+    harbour.shore.node.handle_caller_gone(ticket);
+    harbour.shore.signer.mood = Mood::Fails;
+    harbour.meet(3, 1);
+    harbour.shore.signer.mood = Mood::Hangs;
+    let ticket = harbour.give(stage(50.0), OPERATOR.into());
+    harbour.meet(3, 3);
+    harbour.assert_refused(ticket, "a rollback of version 2 has been ordered");
+    harbour.shore.signer.mood = Mood::Signs;
+    harbour.meet(3, 7);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn a_kept_rollback_that_is_refused_raises_an_alert_until_it_is_given_again() {
+    let mut harbour = Harbour::new();
+    harbour.lose(Order::RevokeToken("ci".into()));
+    harbour.give(Order::Abort(NEW), token());
+    harbour.shore.wait(15);
+    harbour.meet(3, 10);
+    harbour.shore.restart();
+    let is_it = |alert: &Alert| matches!(alert, Alert::RollbackRefused { version: NEW, .. });
+    let view = harbour.shore.view();
+    let entry =
+        view.audit.iter().find(|it| matches!(&it.action, AuditAction::Alerted(alert) if is_it(alert)));
+    assert!(view.alerts.iter().any(is_it) && entry.unwrap().who == Some(token().name));
+    harbour.order(Order::Abort(NEW));
+    assert!(!harbour.shore.view().alerts.iter().any(is_it));
+}
+
+#[test]
+fn no_other_rollback_takes_the_room_of_one_that_is_to_be_kept() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let unknown = Vec::from_iter((3..3 + 65).map(|it| harbour.give(Order::Abort(Version(it)), token())));
+    let repeats = Vec::from_iter((0..100).map(|_| harbour.give(Order::Abort(NEW), token())));
+    harbour.shore.wait(61);
+    for &ticket in unknown[..64].iter().chain(&repeats) {
+        harbour.assert_refused(ticket, "signs it when a boat answers");
+    }
+    harbour.assert_refused(unknown[64], "driftnet vouch");
+    harbour.meet(1, 1);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn a_signed_rollback_takes_the_same_path_whatever_comes_with_it() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let rollback =
+        rollback(harbour.shore.node.ledger(), NEW).unwrap().sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
+    let later = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+    let records = [RELEASE.records.clone(), later.records, vec![rollback]].concat();
+    let ticket = harbour.shore.node.submit_as(
+        harbour.shore.time(),
+        BundlePart { records, chunks: Vec::new() },
+        token(),
+    );
+    harbour.shore.wait(100);
+    harbour.assert_refused(ticket, "signs it when a boat answers");
     harbour.meet(1, 1);
     assert!(harbour.shore.is_rolled_back());
 }

@@ -183,3 +183,21 @@ fn an_approval_and_its_publisher_last_for_as_long_as_the_version_can_be_staged()
     shore.wait(10);
     assert_eq!(shore.percent(), 25.0);
 }
+
+#[test]
+fn a_cut_off_shore_revokes_a_token_that_it_has_not_heard_of() {
+    let mut coast = ThreeShores::new();
+    let ticket = give(&mut coast.shores[EAST], OPERATOR, Order::RevokeToken("leaked".into()));
+    coast.wait(3);
+    assert!(answer(&coast.shores[EAST], ticket).unwrap_err().contains("no token is named"));
+
+    coast.set_reach(EAST, Reach::Nothing);
+    coast.order(
+        WEST,
+        Order::MakeToken { name: "leaked".into(), role: Role::Release, hash: TokenHash("a".into()) },
+    );
+    coast.order(EAST, Order::RevokeToken("leaked".into()));
+    coast.set_reach(EAST, Reach::All);
+    coast.wait(10);
+    assert!(coast.shores.iter().all(|it| it.node.tokens().unwrap().is_empty()));
+}

@@ -1,5 +1,5 @@
 //! What needs the operator. Each alert is worked out afresh from what shore knows, and so ends with its cause.
-//! Only that of a clone needs the operator's word.
+//! Only those of a clone and of a refused rollback need the operator's word.
 
 mod clones;
 mod no_fallback;
@@ -88,6 +88,7 @@ impl Troubles {
             .into_iter()
             .flatten()
             .chain(failed_recalls.map(Alert::CannotRecall))
+            .chain(track.state.steering.refused_rollbacks.alerts())
             .chain(self.lost_bytes(cx.now))
             .chain(judging.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(clones::clone_alerts(track, proof, now))
@@ -98,7 +99,7 @@ impl Troubles {
     /// Takes the track's alerts, and says for the audit log which have begun and ended. An alert that outlasts a restart is
     /// written again.
     pub fn take_changes(&mut self, track: TrackName, mut alerts: Vec<Alert>) -> Vec<AuditAction> {
-        alerts.retain(|alert| !matches!(alert, Alert::Cloned { .. }));
+        alerts.retain(|alert| !matches!(alert, Alert::Cloned { .. } | Alert::RollbackRefused { .. }));
         alerts.retain(|alert| track.is_default() || alert.is_about_a_track());
         let before = std::mem::replace(&mut self.alerted, alerts.clone());
         let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);

@@ -13,7 +13,7 @@ use crate::{
 };
 
 impl Cluster {
-    pub(super) fn has_majority(&self, now: Time) -> bool {
+    pub fn has_majority(&self, now: Time) -> bool {
         self.log.is_in_touch(now) && self.log.is_complete
     }
 

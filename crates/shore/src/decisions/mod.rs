@@ -1,7 +1,7 @@
 //! Whether an order of the operator's still stands, and what it calls for. Nothing here signs, or writes to the log.
 
 pub(crate) mod approval;
-mod tokens;
+pub(crate) mod tokens;
 
 use driftnet_release::{Record, Verified, Version};
 

@@ -40,6 +40,14 @@ pub(super) fn revoke(state: &State, name: String) -> Result<AuditAction, Refusal
     Ok(AuditAction::TokenRevoked { name, hashes })
 }
 
+/// For a shore that cannot show that it knows every token.
+pub(crate) fn revoke_unknown(name: String) -> Result<AuditAction, Refusal> {
+    if !is_name(&name) {
+        return Err(Refusal::NoSuchToken(name));
+    }
+    Ok(AuditAction::TokenRevoked { name, hashes: Vec::new() })
+}
+
 fn is_name(name: &str) -> bool {
     name.len() <= LONGEST_NAME
         && name.starts_with(char::is_alphanumeric)

@@ -5,7 +5,7 @@
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Output, Ticket, Unconfirmed};
-use driftnet_release::{Content, TrackName};
+use driftnet_release::TrackName;
 
 use super::Desk;
 use crate::{
@@ -15,15 +15,12 @@ use crate::{
     timers::{KEPT_ROLLBACK_ANSWER_DELAY, WITNESS_TIMEOUT},
 };
 
-/// The most rollbacks that are kept after their callers have been answered.
-const MOST_KEPT: usize = 64;
-
 pub(crate) struct Waiting {
     pub ticket: Ticket,
     since: Time,
     pub request: Request,
     /// Its caller has been told that it is kept, and nobody waits for `ticket`.
-    is_kept: bool,
+    pub(super) is_kept: bool,
 }
 
 pub(crate) enum Request {
@@ -31,18 +28,6 @@ pub(crate) enum Request {
     Queued,
     Rollback(TrackName, Order),
     Bundle(BundlePart),
-}
-
-impl Request {
-    pub fn is_a_rollback(&self) -> bool {
-        match self {
-            Self::Queued => false,
-            Self::Rollback(..) => true,
-            Self::Bundle(BundlePart { records, .. }) => {
-                !records.is_empty() && records.iter().all(|it| matches!(it.content, Content::Rollback(_)))
-            }
-        }
-    }
 }
 
 impl Desk {
@@ -67,19 +52,19 @@ impl Desk {
         });
     }
 
-    /// Each must then be let in, or [go on waiting](Self::go_on_waiting).
+    /// Each must then be let in, or [go on waiting](Self::go_on_waiting). Those that are kept come first.
     pub fn take_waiting(&mut self) -> Vec<Waiting> {
+        self.awaiting_boats.sort_by_key(|it| !it.is_kept);
         std::mem::take(&mut self.awaiting_boats)
     }
 
     /// Has the request wait on for this reason, unless it has waited too long.
     pub fn go_on_waiting(&mut self, cx: &mut Context, waiting: Waiting, why: Unproven) {
         let waited = cx.now - waiting.since;
-        let has_room = self.awaiting_boats.iter().filter(|it| it.is_kept).count() < MOST_KEPT;
-        if waiting.request.is_a_rollback()
+        if self.is_a_rollback(waiting.ticket)
             && !waiting.is_kept
-            && has_room
             && waited >= KEPT_ROLLBACK_ANSWER_DELAY
+            && (self.is_kept_already(waiting.ticket) || self.has_room_to_keep(cx, waiting.ticket))
         {
             self.keep(cx, waiting, why.to_string());
         } else if !waiting.is_kept && waited >= WITNESS_TIMEOUT {
@@ -89,10 +74,17 @@ impl Desk {
         }
     }
 
-    /// Answers the caller, and goes on under a new ticket.
-    fn keep(&mut self, cx: &mut Context, waiting: Waiting, why: String) {
-        let ticket = self.take(cx, self.caller(waiting.ticket).cloned());
+    /// Answers the caller, and goes on under a new ticket. Of a bundle, only the rollbacks and what they need are kept.
+    fn keep(&mut self, cx: &mut Context, mut waiting: Waiting, why: String) {
         cx.out.push(Output::Submitted { ticket: waiting.ticket, result: Err(Unconfirmed::Kept(why)) });
+        if self.is_kept_already(waiting.ticket) {
+            return;
+        }
+        if let Request::Bundle(part) = &mut waiting.request {
+            part.records.retain(|it| it.content.is_roots() || it.content.rollback().is_some());
+        }
+        let ticket = self.take(cx, self.caller(waiting.ticket).cloned());
+        self.keep_under(waiting.ticket, ticket);
         self.awaiting_boats.push(Waiting { ticket, is_kept: true, ..waiting });
     }
 

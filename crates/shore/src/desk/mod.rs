@@ -2,12 +2,14 @@
 //!
 //! - `queue`: the orders, and what each waits for.
 //! - `awaiting_boats`: what is held back until boats have answered after a start.
+//! - `rollbacks`: those that are under way, however they came, and whether anyone still waits for each.
 //! - `saving`: what is on its way from the log to the disk and the air.
 //! - `introduced`: the files that publishers list before they upload.
 
 mod awaiting_boats;
 mod introduced;
 mod queue;
+mod rollbacks;
 mod saving;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +22,7 @@ pub use self::introduced::Listed;
 pub(crate) use self::{
     awaiting_boats::Request,
     queue::{Pending, Queue},
+    rollbacks::Rollback,
 };
 use crate::{
     context::Context,
@@ -34,6 +37,8 @@ pub(crate) struct Desk {
     /// The tickets under which a new release was handed in.
     new_releases: BTreeSet<Ticket>,
     awaiting_boats: Vec<awaiting_boats::Waiting>,
+    /// By the ticket that the caller was given.
+    rollbacks: BTreeMap<Ticket, Rollback>,
     /// For each bundle that the node has: the node's ticket, and the one that its caller was given.
     answer_as: BTreeMap<Ticket, Ticket>,
     /// On each track, the last stage of shore's own that this run has taken from the state to send.

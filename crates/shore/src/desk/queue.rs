@@ -40,6 +40,9 @@ pub(crate) struct Pending {
     /// For a promotion: the percent of the stage that was next at that time.
     pub promotes_to: Option<f64>,
     pub awaits_signer: bool,
+    /// The order is urgent, and is tried again at each review: a rollback that the signer has failed, or a revocation of a
+    /// name that may be in the shared log.
+    pub is_put_off: bool,
     /// A token gave the order, and shore awaits the boats' answers.
     pub(super) awaits_boats: bool,
     /// The order would widen this version's rollout, which has been paused since the order came.
@@ -92,6 +95,7 @@ impl Queue {
             is_begun: false,
             promotes_to: None,
             awaits_signer: false,
+            is_put_off: false,
             awaits_boats: false,
             paused: None,
         });
@@ -125,7 +129,14 @@ impl Queue {
     /// The orders that neither the signer nor the boats hold up, oldest first.
     pub fn ready(&self) -> impl Iterator<Item = &Pending> {
         let stages_wait = self.a_stage_awaits_signer();
-        self.0.iter().filter(move |it| !(it.awaits_signer || it.awaits_boats || stages_wait && it.is_stage()))
+        self.0.iter().filter(move |it| {
+            !(it.awaits_signer || it.awaits_boats || it.is_put_off || stages_wait && it.is_stage())
+        })
+    }
+
+    /// Each must then be served.
+    pub fn take_put_off(&mut self) -> Vec<Ticket> {
+        self.0.iter_mut().filter_map(|it| std::mem::take(&mut it.is_put_off).then_some(it.ticket)).collect()
     }
 
     /// The orders that the signer held up begin their wait again.

@@ -51,6 +51,8 @@ pub enum Alert {
     PlanLost(Version),
     /// The last order about the air in shore's log has time left, and the fleet follows another or may do so.
     AirOrderLost,
+    /// Shore has refused a rollback after its caller had gone. It ends when the operator next decides on that version.
+    RollbackRefused { version: Version, why: String },
 }
 
 impl Alert {
@@ -69,6 +71,7 @@ impl Alert {
                 | HearsNoBoat
                 | MaySwitchFails
                 | CannotRecall(_)
+                | RollbackRefused { .. }
         )
     }
 }

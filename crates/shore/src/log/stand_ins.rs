@@ -10,6 +10,9 @@ impl Alert {
     pub(crate) fn words_for_0_4_0(&self) -> Option<String> {
         match self {
             Self::PlanLost(version) => Some(format!("shore may have lost the plan of version {version}")),
+            Self::RollbackRefused { version, why } => {
+                Some(format!("the rollback of version {version} was refused: {why}"))
+            }
             Self::AirOrderLost => Some("shore's order about deliveries may not be the one in force".into()),
             _ => None,
         }

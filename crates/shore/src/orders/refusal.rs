@@ -14,6 +14,8 @@ pub enum Refusal {
     Twins(Version),
     #[error("version {0} was found sick, and is rolled back as soon as shore can sign; publish a mended one")]
     Sick(Version),
+    #[error("a rollback of version {0} has been ordered, and is signed as soon as shore can")]
+    RollbackOwed(Version),
     #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
     Factory,
     #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]

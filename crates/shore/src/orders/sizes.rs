@@ -104,7 +104,8 @@ mod tests {
             let staging = Plan { named: Some(named.into()), ..Plan::default() }.staging(Version(2), 5.0);
             Order::Approve(String::new(), Order::Stage(staging).into())
         }
-        let orders: [(usize, fn(usize) -> Order); _] = [
+        type WithList = fn(usize) -> Order;
+        let orders: [(usize, WithList); _] = [
             (MOST_STAGES, |count| begin(Plan { stages: vec![1.0; count], ..Plan::default() })),
             (MOST_METRICS, |count| begin(Plan { watch: watch(count), ..Plan::default() })),
             (MOST_BOATS, |count| {

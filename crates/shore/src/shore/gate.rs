@@ -40,6 +40,9 @@ impl Shore {
             }
             Source::Order | Source::Plan | Source::Repeat => {}
         }
+        if self.desk.owes_rollback(track, version) {
+            return Err(Refusal::RollbackOwed(version));
+        }
         self.tracks[track].judging.check_not_sick(facts, version)
     }
 

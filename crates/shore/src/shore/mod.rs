@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `mod` | A call of the driver's, or a notice from the node. |
 //! | `ordering` | An order or a bundle from the operator. |
+//! | `urgent` | A rollback or a revocation that cannot be obeyed at once. |
 //! | `gate` | A stage, just before it enters the log. |
 //! | `steps` | The time: shore judges the fleet, and takes the steps that are due. |
 //! | `recovering` | A start, a checkpoint, or the second place's answer. |
@@ -16,6 +17,7 @@ mod ordering;
 mod peers;
 mod recovering;
 mod steps;
+mod urgent;
 mod view;
 mod writing;
 
@@ -23,7 +25,7 @@ use std::collections::BTreeSet;
 
 use driftnet_base::Time;
 use driftnet_history::{Filed, Filing};
-use driftnet_node::{Node, Notice, Output, Settings};
+use driftnet_node::{Node, Notice, Output, Settings, Unconfirmed};
 use driftnet_release::{BoatId, Report, Signature, Stage, TrackName};
 use driftnet_store::{Contents, Place};
 
@@ -137,8 +139,13 @@ impl Shore {
     pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
         self.listen();
         let mut output = self.cx.out.pop()?;
-        if let Output::Submitted { ticket, .. } = &mut output {
+        if let Output::Submitted { ticket, result } = &mut output {
             *ticket = self.desk.close(*ticket);
+            if let (Some(rollback), Err(Unconfirmed::Refused(why))) =
+                (self.desk.close_rollback(*ticket), result)
+            {
+                self.tell_of_refused_rollback(rollback, why);
+            }
         }
         Some(output)
     }

@@ -5,7 +5,7 @@ use std::convert::identity;
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Ticket};
-use driftnet_release::{Content, Stage, TrackName, Version};
+use driftnet_release::{Content, Record, Stage, TrackName, Verified, Version};
 
 use super::{Shore, gate::Source};
 use crate::{
@@ -27,6 +27,7 @@ impl Shore {
         self.signing.forget_failed_requests();
         let is_by_token = who.as_ref().is_some_and(|it| it.token.is_some());
         let ticket = self.desk.take(&mut self.cx, who);
+        self.desk.note_if_rollback(ticket, track, &order);
         if is_by_token && self.proof().awaited_witnesses().is_some() {
             self.desk.hold_back_order(&self.cx, ticket, track, order);
             self.review_what_awaits_boats();
@@ -39,8 +40,11 @@ impl Shore {
 
     pub(crate) fn submit(&mut self, now: Time, part: BundlePart, who: Caller) -> Ticket {
         self.move_on_to(now);
-        let needs_witnesses = who.token.is_some() || desk::is_new_release(&self.cx, &part);
+        let is_known = |it: &Verified<Record>| self.cx.node.ledgers().record(it.id.into()).is_some();
+        let brings_anything = !part.chunks.is_empty() || !part.records.iter().all(is_known);
+        let needs_witnesses = who.token.is_some() && brings_anything || desk::is_new_release(&self.cx, &part);
         let ticket = self.desk.take(&mut self.cx, Some(who));
+        self.desk.note_if_rollbacks(&self.cx, ticket, &part);
         if needs_witnesses && self.proof().awaited_witnesses().is_some() {
             self.desk.hold_back_bundle(&self.cx, ticket, part);
             self.review_what_awaits_boats();
@@ -77,7 +81,8 @@ impl Shore {
 
     pub(super) fn review_what_awaits_boats(&mut self) {
         for waiting in self.desk.take_waiting() {
-            let may_pass = waiting.request.is_a_rollback() && self.recovery.has_a_first_witness(&self.cx);
+            let may_pass =
+                self.desk.is_a_rollback(waiting.ticket) && self.recovery.has_a_first_witness(&self.cx);
             match self.proof().awaited_witnesses().filter(|_| !may_pass) {
                 Some(why) => self.desk.go_on_waiting(&mut self.cx, waiting, why),
                 None => self.let_in(waiting.ticket, waiting.request),
@@ -161,9 +166,10 @@ impl Shore {
     }
 
     /// Carries out an order that needs no majority. Returns whether it has left the queue.
-    fn serve(&mut self, ticket: Ticket) -> bool {
-        match self.carry_out(ticket) {
+    pub(super) fn serve(&mut self, ticket: Ticket) -> bool {
+        match self.carry_out(ticket).or_else(|refusal| self.insist_if_urgent(ticket, refusal)) {
             Err(Refusal::AwaitingSigner(_)) => return false,
+            Err(_) if self.desk.queue.get(ticket).is_put_off => return false,
             Err(refusal) => self.desk.refuse(&mut self.cx, ticket, &refusal),
             Ok(()) => self.desk.queue.remove(ticket),
         }

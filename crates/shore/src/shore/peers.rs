@@ -143,6 +143,7 @@ impl Shore {
 
     /// Does whatever is due towards the shared log, other shores and gateways.
     pub(super) fn review_peers(&mut self) {
+        self.serve_what_was_put_off();
         if let Some(cluster) = &mut self.cluster {
             cluster.review_company(&self.cx);
             if cluster.founds_log_again(&self.cx, self.recovery.has_met_a_boat()) {

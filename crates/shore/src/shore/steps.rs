@@ -231,7 +231,9 @@ impl Shore {
         let ticket = self.cx.node.ticket();
         match self.stage(track, ticket, step, source) {
             // A signer that fails has an alert of its own, and the rollout goes on when the signer does.
-            Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_)) => return Ok(false),
+            Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_) | Refusal::RollbackOwed(_)) => {
+                return Ok(false);
+            }
             result => result?,
         }
         self.tracks[track].judging.note_attempt(self.cx.now, step);

@@ -3,7 +3,7 @@
 mod boat;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Deref, DerefMut},
 };
 
@@ -22,6 +22,7 @@ use crate::{
     keys::{Credentials, SigningRequest},
     log::Token,
     orders::{Caller, Order, Refusal, TokenHash},
+    proof::Proof,
     recovery::Bookmark,
     shore::Shore,
     view::{BoatLog, Event, FleetView},
@@ -113,6 +114,13 @@ impl Station {
         }
     }
 
+    /// Call if whoever gave an order has stopped waiting for its answer. A rollback is then tried until it is signed.
+    pub fn handle_caller_gone(&mut self, ticket: Ticket) {
+        if let Self::Shore(shore) = self {
+            shore.handle_caller_gone(ticket);
+        }
+    }
+
     pub fn poll_output(&mut self) -> Option<Output<Event>> {
         match self {
             Self::Boat(boat) => Some(boat.poll_output()?.map_event(Event::Node)),
@@ -145,6 +153,14 @@ impl Station {
     pub fn why_no_stages(&self, who: &Caller) -> Option<Refusal> {
         let Self::Shore(shore) = self else { return None };
         approval::check_may_import_stages(&shore.context().state, Some(who)).err()
+    }
+
+    /// At one of several shores that reaches no majority, the tokens that it knows to be revoked. Any other that it lacks may
+    /// have been made since.
+    pub fn revoked_if_cut_off(&self) -> Option<&VecDeque<TokenHash>> {
+        let Self::Shore(shore) = self else { return None };
+        let Proof { cx, cluster, .. } = shore.proof();
+        (!cluster?.has_majority(cx.now)).then_some(&cx.state.tokens.revoked)
     }
 
     /// Whether any token may be accepted. One of several shores must first have read their log.

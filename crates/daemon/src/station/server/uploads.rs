@@ -144,7 +144,12 @@ impl Server {
                 && let Some(last) =
                     progress.note(self.ask(stream, VerifiedRequest::Submit(part, caller.clone()))?)
             {
-                return Ok(last);
+                return Ok(match last {
+                    Reply::Unfinished(why) if bundle.is_export() => {
+                        Reply::Unfinished(format!("{why}. Import the file again for the rest of it"))
+                    }
+                    last => last,
+                });
             }
             let completed = release.filter(|_| !is_records && bundle.is_between_deltas());
             completed.filter(|_| !bundle.is_export()).map(|it| self.ensure_taken(stream, it)).transpose()?;

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use axum::body::Body;
-use driftnet_control::{Call, Request, wire};
+use driftnet_control::{Call, Denied, Reply, Request, wire};
 use driftnet_shore::Patience;
 use tokio::task;
 
@@ -35,7 +35,10 @@ pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpE
         let reply = wire::in_pieces(out, |download| {
             station.on_track(track).with_patience(patience).relay(request, &mut input, download)
         })?;
-        Ok(wire::send(out, &reply)?)
+        match reply {
+            Reply::Denied(Denied::NotReady) => Err(Denied::NotReady.into()),
+            reply => Ok(wire::send(out, &reply)?),
+        }
     });
     relay.await
 }

@@ -40,7 +40,7 @@ const ERRORS: [(u16, &str); 12] = [
     (413, "The body is too large."),
     (429, "The token has too many requests under way."),
     (500, "The request had an effect, and then failed."),
-    (503, "Shore is starting, or does not answer."),
+    (503, "Shore is starting, cannot tell whether the token stands, or does not answer."),
     (504, "The outcome is unknown. The audit log shows whether the order took effect."),
     (507, "The order is in force, but shore could not save it."),
 ];

@@ -10,6 +10,7 @@ mod clones;
 mod exposure;
 mod instructions;
 mod own_stages;
+mod refused_rollbacks;
 mod releases;
 mod settings;
 mod steering;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::settings::Settings;
+use super::{refused_rollbacks::RefusedRollbacks, settings::Settings};
 use crate::{
     findings::Alert,
     log::{AuditAction, Author, Ending, Entry, Position},
@@ -34,6 +34,8 @@ pub(crate) struct Steering {
     resumed: BTreeSet<Version>,
     #[serde(skip_serializing_if = "Settings::is_unused")]
     settings: Settings,
+    #[serde(skip_serializing_if = "RefusedRollbacks::is_unused")]
+    pub refused_rollbacks: RefusedRollbacks,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     keeps_pauses: bool,
@@ -62,6 +64,7 @@ impl Steering {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let (at, version) = (entry.position(), entry.version);
         self.settings.apply(entry, self.rollout.as_ref().filter(|it| it.version == version));
+        self.refused_rollbacks.apply(entry);
         self.keeps_pauses |= entry.basis.keeps_pause;
         if entry.action == AuditAction::Paused {
             self.note_pauser(version, entry.who.as_ref());
@@ -217,6 +220,7 @@ impl Steering {
         merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
         merged.resumed.extend(&earlier.resumed);
         merged.settings.merge(&earlier.settings);
+        merged.refused_rollbacks.merge(&earlier.refused_rollbacks);
         merged.keeps_pauses |= earlier.keeps_pauses;
         // Either side may lack the other's pause, unless both end with the same one.
         let (one, other) = (&later.paused_by, &earlier.paused_by);

@@ -71,7 +71,7 @@ fn token_in(who: Option<&str>) -> Option<&str> {
 pub(crate) struct Tokens {
     pub valid: BTreeMap<TokenHash, Token>,
     /// The latest revocations, oldest first. These count even if the token's own entry is missing, or comes later.
-    revoked: VecDeque<TokenHash>,
+    pub revoked: VecDeque<TokenHash>,
     /// By the ID of each term, the last entry in it that made a token.
     last_made: BTreeMap<u32, Position>,
     /// The last snapshot that had no `last_made`. It is taken to know of every token before it.
