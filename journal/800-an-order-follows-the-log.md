@@ -27,7 +27,8 @@ echo, since that can take a minute.
 
 The first build also waited behind a stage of shore's own, and an existing test failed: a new plan must stop such a stage
 while it is on its way to the disk. That entry is conditional, and whatever comes next makes it void. So it is not part of the
-log that the order will follow, and nothing waits for it.
+log that the order will follow, and nothing waits for it. That was not enough, since the verdict behind the stage is saved
+by the same write, and the order does wait for that. So an order makes the stage void as soon as it begins to wait.
 
 ## One table of kinds
 

@@ -196,6 +196,7 @@ fn a_cut_off_shore_revokes_a_token_that_it_has_not_heard_of() {
         WEST,
         Order::MakeToken { name: "leaked".into(), role: Role::Release, hash: TokenHash("a".into()) },
     );
+    coast.wait(1);
     coast.order(EAST, Order::RevokeToken("leaked".into()));
     coast.set_reach(EAST, Reach::All);
     coast.wait(10);

@@ -106,12 +106,17 @@ impl LocalLog {
     /// Gives an entry the next position. Call this directly only for a record that the node is saving already.
     pub fn note_for(&mut self, mut entry: Entry) -> Bytes {
         self.serial += 1;
-        self.overtaken.extend(self.undecided.take());
+        self.overtake();
         entry.serial = self.serial;
         entry.basis.term = self.term.clone();
         entry.basis.overtakes = self.overtaken.clone();
         entry.basis.sharing = self.writer.map(|writer| Sharing::Ahead { writer, after: self.end().1 });
         entry.to_note()
+    }
+
+    /// Makes void the conditional entry that is on its way to the disk, if there is one. The next entry says so.
+    pub fn overtake(&mut self) {
+        self.overtaken.extend(self.undecided.take());
     }
 
     /// The note of an entry that is to follow all that is known and `ahead` other drafts. The entry takes up no position

@@ -138,7 +138,8 @@ impl Shore {
         let waiting = self.desk.in_line(&self.cx).filter(|it| !it.is_stage());
         for ticket in Vec::from_iter(waiting.map(|it| it.ticket)) {
             if self.cx.node.is_saving_an_entry() {
-                return;
+                // A stage of shore's own may be saved with those entries, and this order may forbid it.
+                return self.cx.log.overtake();
             }
             self.serve(ticket);
         }
