@@ -90,7 +90,9 @@ impl Progress {
             Ok(Reply::Unknown(why)) => Ok(Reply::Unknown(format!("{why}. {also}"))),
             Ok(_) => Ok(Reply::Unsynced(unsynced)),
             Err(error) if error.is::<Unanswered>() => Err(error),
-            Err(error) => Err(anyhow!("{error:#}. {also}")),
+            Err(error) => {
+                Err(anyhow!("{error:#}. As for the records that the station had already, {unsynced}"))
+            }
         }
     }
 }
