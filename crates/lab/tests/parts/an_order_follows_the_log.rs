@@ -202,3 +202,16 @@ fn a_cut_off_shore_revokes_a_token_that_it_has_not_heard_of() {
     coast.wait(10);
     assert!(coast.shores.iter().all(|it| it.node.tokens().unwrap().is_empty()));
 }
+
+#[test]
+fn the_hundredth_token_is_made_and_the_next_is_refused_even_if_both_come_at_once() {
+    let make = |at: u32| Order::MakeToken {
+        name: at.to_string(),
+        role: Role::View,
+        hash: TokenHash(at.to_string()),
+    };
+    let mut shore = ShoreAlone::new();
+    (1..100).for_each(|at| shore.order(make(at)).unwrap().unwrap());
+    let next = behind(&mut shore, (OPERATOR, make(100)), |shore| give(shore, OPERATOR, make(101)));
+    assert!(next.unwrap_err().contains("100 tokens"));
+}

@@ -253,3 +253,33 @@ impl Steering {
         (self.switch, self.is_pause_disputed) = (switch, false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{log::State, orders::Plan};
+
+    const TWO: Version = Version(2);
+
+    fn paused_by(count: usize) -> Vec<Entry> {
+        let pauses = (0..count)
+            .map(|at| Entry { who: Some(at.to_string()), ..Entry::new(0, TWO, AuditAction::Paused) });
+        let entries = [Entry::new(0, TWO, AuditAction::Began(Plan::default()))].into_iter().chain(pauses);
+        (1..).zip(entries).map(|(serial, entry)| Entry { serial, ..entry }).collect()
+    }
+
+    #[test]
+    fn a_pause_with_more_givers_than_fit_needs_a_second_person() {
+        let pausers = |count| State::of(&paused_by(count)).steering.pausers(TWO).map(|it| it.len());
+        assert_eq!([MOST_PAUSERS, MOST_PAUSERS + 1].map(pausers), [Some(MOST_PAUSERS), None]);
+    }
+
+    #[test]
+    fn no_snapshot_hides_a_pause_that_came_too_late_for_it() {
+        let [one, both] = [1, 2].map(|count| State::of(&paused_by(count)).steering);
+        assert_eq!(Steering::default().merged_with(&one).pausers(TWO), one.pausers(TWO));
+        assert!(
+            both.merged_with(&one).pausers(TWO).is_none() && one.merged_with(&both).pausers(TWO).is_none()
+        );
+    }
+}
