@@ -7,6 +7,7 @@
 //! | `urgent` | A rollback or a revocation that cannot be obeyed at once. |
 //! | `gate` | A stage, just before it enters the log. |
 //! | `steps` | The time: shore judges the fleet, and takes the steps that are due. |
+//! | `pausing` | A pause that the log or the fleet has, and the other lacks. |
 //! | `recovering` | A start, a checkpoint, or the second place's answer. |
 //! | `peers` | The backhaul, and the shared log. |
 //! | `writing` | Any decision, which goes into the log. |
@@ -14,6 +15,7 @@
 
 mod gate;
 mod ordering;
+mod pausing;
 mod peers;
 mod recovering;
 mod steps;
@@ -40,6 +42,7 @@ use crate::{
     keys::{Credentials, SigningRequest},
     lists::MissingLists,
     log::{LocalLog, Volumes},
+    pauses,
     proof::Proof,
     recovery::Recovery,
     rollout,
@@ -62,6 +65,7 @@ pub struct Shore {
     lists: MissingLists,
     holds: Holds,
     air_orders: AirOrders,
+    pause_receipts: pauses::Receipts,
     boat_logs: BoatLogs,
     historian: Historian,
     fleet_troubles: FleetTroubles,
@@ -95,6 +99,7 @@ impl Shore {
             lists: MissingLists::new(now, cx.node.boot()),
             holds: Holds::default(),
             air_orders: AirOrders::new(&cx),
+            pause_receipts: pauses::Receipts::default(),
             boat_logs: BoatLogs::default(),
             historian: Historian::default(),
             fleet_troubles: FleetTroubles::default(),
@@ -246,17 +251,19 @@ impl Shore {
                 self.signing.review_summaries(&mut self.cx);
                 self.review_peers();
                 self.historian.review(&self.cx);
+                self.sign_pauses();
                 self.review();
             }
         }
     }
 
-    /// Word of a split, and the pieces of a boat's log and of its journal, travel as reports too.
+    /// Word of a split, the receipt of a pause, and the pieces of a boat's log and of its journal, travel as reports too.
     fn handle_report(&mut self, bytes: &[u8]) {
         let cx = &self.cx;
         let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
             self.fleet_troubles.note_stranger(cx, bytes);
             self.fleet_troubles.note_split(cx, bytes);
+            self.pause_receipts.hear(cx, bytes);
             self.historian.handle_piece(cx, self.tracks.boot(), bytes);
             return self.boat_logs.handle_piece(cx, bytes);
         };

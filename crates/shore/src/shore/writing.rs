@@ -11,7 +11,7 @@ use crate::{
     cluster::{self, Cluster},
     context::Conclusion,
     log::{AuditAction, Author, Ending, Entry, OrderLog, Proposal, Revision},
-    recovery, reverts, rollout,
+    pauses, recovery, reverts, rollout,
     view::Event,
 };
 
@@ -174,6 +174,9 @@ impl Shore {
             let window_start = cx.node.ledgers().of(track).ok().map(|it| it.window_start());
             entry.basis.forgotten_before = window_start.filter(|&it| it > Version::FACTORY);
         }
+        entry.basis.pause = ticket
+            .and_then(|_| pauses::order_for(self.tracks.get(track)?.facts(cx), version, &entry.action))
+            .map(Box::new);
         entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
         if entry.action == AuditAction::CaughtUp {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{refused_rollbacks::RefusedRollbacks, settings::Settings};
+use super::{pauses::Pauses, refused_rollbacks::RefusedRollbacks, settings::Settings};
 use crate::{
     findings::Alert,
     log::{AuditAction, Author, Ending, Entry, Position},
@@ -36,6 +36,8 @@ pub(crate) struct Steering {
     settings: Settings,
     #[serde(skip_serializing_if = "RefusedRollbacks::is_unused")]
     pub refused_rollbacks: RefusedRollbacks,
+    #[serde(skip_serializing_if = "Pauses::is_unused")]
+    pub pauses: Pauses,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     keeps_pauses: bool,
@@ -65,6 +67,7 @@ impl Steering {
         let (at, version) = (entry.position(), entry.version);
         self.settings.apply(entry, self.rollout.as_ref().filter(|it| it.version == version));
         self.refused_rollbacks.apply(entry);
+        self.pauses.apply(entry);
         self.keeps_pauses |= entry.basis.keeps_pause;
         if entry.action == AuditAction::Paused {
             self.note_pauser(version, entry.who.as_ref());
@@ -221,6 +224,7 @@ impl Steering {
         merged.resumed.extend(&earlier.resumed);
         merged.settings.merge(&earlier.settings);
         merged.refused_rollbacks.merge(&earlier.refused_rollbacks);
+        merged.pauses.merge(&earlier.pauses);
         merged.keeps_pauses |= earlier.keeps_pauses;
         // Either side may lack the other's pause, unless both end with the same one.
         let (one, other) = (&later.paused_by, &earlier.paused_by);
