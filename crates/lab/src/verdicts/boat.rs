@@ -46,8 +46,10 @@ pub struct Boat {
 pub struct State {
     pub running: Option<usize>,
     refused: Option<usize>,
-    is_held: bool,
+    pub is_held: bool,
     is_waiting: bool,
+    /// Whether a pause of deliveries keeps the newest release that has staged the boat from it.
+    pub is_fetching: bool,
 }
 
 #[derive(Clone)]
@@ -118,9 +120,10 @@ impl Boat {
             return None;
         }
         let is_repaired = self.detector.died_at.take_if(|at| now - *at >= world.story.repair_s).is_some();
-        if was_off || is_repaired {
+        let is_cycled = world.story.power_cycles.contains(&now) && self.seems_stuck(world, now);
+        if was_off || is_repaired || is_cycled {
             self.detector.note_start(now);
-            self.start(world, now, if is_repaired { Start::AfterCrash } else { Start::Orderly });
+            self.start(world, now, if is_repaired || is_cycled { Start::AfterCrash } else { Start::Orderly });
         }
         let mut wanted = self.detector.running;
         if !self.is_silent() {
@@ -201,6 +204,22 @@ impl Boat {
         }
     }
 
+    /// The newest live release that has staged the boat, unless it runs that.
+    fn next(&self) -> Option<usize> {
+        live(&self.ledger)
+            .rfind(|&it| self.switch_at[it] < NEVER)
+            .filter(|&it| Some(it) > self.detector.running)
+    }
+
+    fn is_fetching(&self, world: &World, now: i32) -> bool {
+        self.next().is_some_and(|it| now < world.sent_at(self.ledger[it].began_at))
+    }
+
+    fn seems_stuck(&self, world: &World, now: i32) -> bool {
+        let is_held = self.next().is_some() && world.is_absent(self.number, Absence::Held, now);
+        !self.is_silent() && (is_held || self.detector.put_off.is_some() || self.is_fetching(world, now))
+    }
+
     /// The newest live release whose turn has come. Nothing delays a revert.
     fn wanted(&self, world: &World, now: i32) -> Option<usize> {
         let waits =
@@ -243,13 +262,19 @@ impl Boat {
             self.prompt(now);
             return None;
         }
-        let radio =
-            Radio { is_asked, is_busy: self.ledger.last().is_some_and(|it| now - it.began_at < BUSY_S) };
+        let radio = Radio {
+            is_asked,
+            is_busy: self
+                .ledger
+                .last()
+                .is_some_and(|it| (0..BUSY_S).contains(&(now - world.sent_at(it.began_at)))),
+        };
         let state = State {
             running: self.detector.running,
             refused: live(&self.ledger).rfind(|&it| self.detector.stints[it].refuses),
             is_held: world.is_absent(self.number, Absence::Held, now),
             is_waiting: self.detector.put_off.is_some(),
+            is_fetching: self.is_fetching(world, now),
         };
         let has_news = self.said != state || now >= self.heartbeat_at;
         if !has_news && self.logbook.report_due(time(now), radio).is_none() {

@@ -101,8 +101,12 @@ impl Detector {
         if has_switched {
             (self.running, self.loaded_at, self.gross_s) = (wanted, now, 0);
         }
-        let harm = world.harm(self.boat, self.running);
         let switched_at = self.running.map_or(now, |it| *self.stints[it].switched_at.get_or_insert(now));
+        let onset = self.running.map(|it| world.story.nth(it).onset);
+        let harm = match (world.harm(self.boat, self.running), onset) {
+            (Harm::CrashesAfter(_), Some(Onset::AtAge(age))) if now - switched_at < age => Harm::None,
+            (harm, _) => harm,
+        };
         if matches!(harm, Harm::KillsAfter(after) if now - switched_at >= after) {
             self.died_at.get_or_insert(now);
         }

@@ -5,6 +5,7 @@
 
 mod boat;
 mod detector;
+mod hindrances;
 mod ledger;
 mod named;
 mod outcome;
@@ -42,8 +43,11 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["random", "only"])]
     pub past: bool,
     /// Let the boats of the random stories switch only at these times
-    #[arg(long, requires = "random")]
+    #[arg(long)]
     pub window: Option<Times>,
+    /// Add holds and pauses to the random stories, with power cycles, absences and trials on one boat meanwhile
+    #[arg(long)]
+    pub hindered: bool,
     /// The sizes of fleet [default: 900 for random stories, and each named story's own]
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(2..=10_000))]
     pub boats: Vec<u16>,
@@ -99,15 +103,17 @@ fn random_rows(options: &Options) -> impl Iterator<Item = Row> {
     let sizes = if options.boats.is_empty() { &[900] } else { &options.boats[..] };
     sizes.iter().map(|&boats| usize::from(boats)).flat_map(|boats| {
         let names = ["Good", "Sick"].into_iter().filter(|name| name.contains(&options.only));
-        let alone = |name| {
-            play(options, name, boats, |dice| {
-                let mut story = random::story(boats, name == "Sick", dice);
-                options.window.into_iter().for_each(|times| window::add(times, &mut story, dice));
-                story
-            })
+        let delay = |mut story: Story, dice: &mut Dice| {
+            options.window.into_iter().for_each(|times| window::add(times, &mut story, dice));
+            if options.hindered {
+                hindrances::add(&mut story, dice);
+            }
+            story
         };
+        let alone =
+            |name| play(options, name, boats, |dice| delay(random::story(boats, name == "Sick", dice), dice));
         let played = match options.past {
-            true => play(options, "Past", boats, |dice| past::story(boats, dice)),
+            true => play(options, "Past", boats, |dice| delay(past::story(boats, dice), dice)),
             false => names.clone().flat_map(alone).collect(),
         };
         let total = |name| row(name, boats, played.iter().filter(|(it, _)| it.is_sick == (name == "Sick")));

@@ -64,6 +64,7 @@ fn release(boats: usize, last: Option<&Release>, dice: &mut Dice) -> Release {
         is_quick_fix: dice.random_bool(0.2),
         waits_s: log_uniform(60.0..1800.0, dice) as i32,
         is_straight: dice.random_bool(0.1),
+        is_trial: false,
         pins: if dice.random_bool(0.15) { dice.random_range(1..=3) } else { 0 },
         gate_s: dice.random_bool(0.15).then(|| dice.random_range(10..600)),
         hold_back_percent: dice.random_bool(0.15).then_some(10.0),

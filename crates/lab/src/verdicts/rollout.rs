@@ -160,7 +160,7 @@ impl<'a> Rollout<'a> {
             if trial.is_complete || course.rolled_back_at.is_some() {
                 course.ended_at.get_or_insert(now);
             }
-            if trial.step + 1 == self.world.story.stages_of(release).len() {
+            if self.world.story.stages_of(release)[trial.step] == 100.0 {
                 course.reached_all_at.get_or_insert(now);
             }
         }

@@ -95,15 +95,19 @@ impl<'a> Shore<'a> {
         let has_gate = self.world.story.nth(release).orders.gate_s.is_some();
         let next_percent = self.next_percent(release);
         let next_size = next_percent.filter(|_| !has_gate).map(|percent| cohort_size(boats.len(), percent));
+        let began_at = self.ledger[release].began_at;
+        let paused_until = Some(self.world.sent_at(began_at)).filter(|&it| it > began_at);
+        let is_fetching =
+            |&number: &usize| self.reports[number].as_ref().is_some_and(|it| it.state.is_fetching);
         judge(&Case {
             now: clock(now),
             listening_since: clock(self.started_at),
             in_transit_until: Clock::default(),
-            paused_until: Clock::default(),
+            paused_until: paused_until.map_or(Clock::default(), |it| clock(it.min(now))),
             stages: &stages,
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
-            still_fetching: &[],
+            still_fetching: &Vec::from_iter(self.world.enrolled(now).filter(is_fetching).map(id)),
             held_before: &[],
             positions: &self.world.positions,
             is_gated: has_gate && next_percent.is_some(),
@@ -165,7 +169,8 @@ impl<'a> Shore<'a> {
         let candidate = |number: usize| Candidate {
             kind: 0,
             id: id(number),
-            is_heard: now == 0 || self.reports[number].as_ref().is_some_and(|it| is_recent(it, now)),
+            is_heard: now == 0
+                || self.reports[number].as_ref().is_some_and(|it| is_recent(it, now) && !it.state.is_held),
         };
         let tour: Vec<_> = self.world.enrolled(now).map(candidate).collect();
         let (orders, stages) = (self.world.story.nth(release).orders, self.ledger[release].stages());

@@ -32,6 +32,14 @@ pub struct Story {
     pub check_s: f64,
     /// When `may_switch` says yes, if the boats have it.
     pub window: Option<Window>,
+    /// No boat gets a release that is published in one of these until it has ended.
+    pub delivery_pauses: Vec<Range<i32>>,
+    /// No boat moves forward in these, whatever its window says.
+    pub switch_pauses: Vec<Range<i32>>,
+    /// Moments at which crews cut the power of each boat that is staged for a release and cannot take it.
+    pub power_cycles: Vec<i32>,
+    /// How much longer the operator waits for each release, because of such hindrances.
+    pub hindered_s: i32,
     /// Boats that are put on hold or revoked, and when.
     pub excused: (Who, i32),
     /// Moments at which shore restarts, and forgets every report.
@@ -86,6 +94,8 @@ pub struct Orders {
     pub is_quick_fix: bool,
     /// Whether its only stage is for every boat.
     pub is_straight: bool,
+    /// Whether its only stage is for one boat.
+    pub is_trial: bool,
     pub pins: usize,
     /// With a gate, how long the operator takes to promote a healthy stage.
     pub gate_s: Option<i32>,
@@ -116,7 +126,7 @@ pub enum Harm {
     KillsAfter(i32),
 }
 
-/// When a lower score is felt.
+/// When a lower score is felt. Crashes may begin at an age too.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Onset {
     #[default]
@@ -240,6 +250,10 @@ impl Story {
             boot_s: 0,
             check_s: 0.0,
             window: None,
+            delivery_pauses: Vec::new(),
+            switch_pauses: Vec::new(),
+            power_cycles: Vec::new(),
+            hindered_s: 0,
             excused: (Who::Nobody, NEVER),
             shore_restarts: Vec::new(),
             liars: Default::default(),
@@ -261,7 +275,11 @@ impl Story {
     }
 
     pub fn stages_of(&self, release: usize) -> &[f64] {
-        if self.nth(release).orders.is_straight { &[100.0] } else { &self.stages }
+        match self.nth(release).orders {
+            Orders { is_trial: true, .. } => &[0.001],
+            Orders { is_straight: true, .. } => &[100.0],
+            _ => &self.stages,
+        }
     }
 
     pub fn sicken(&mut self, harm: Harm, harmed: Who) {

@@ -232,9 +232,16 @@ impl World {
 
     /// When the boat could run a release that is staged at this time. As the rollout begins it must wait for the delta.
     pub fn ready_at(&self, boat: usize, began_at: i32, signed: i32) -> i32 {
-        let heard = self.contact(boat, signed);
+        let sent_at = self.sent_at(began_at);
+        let heard = self.contact(boat, signed.max(sent_at));
         let luck = self.throw(Throw::Delivery, boat, 0);
-        heard + if heard == began_at { 20.0 + 180.0 * luck } else { 5.0 + 25.0 * luck } as i32
+        heard + if heard == sent_at { 20.0 + 180.0 * luck } else { 5.0 + 25.0 * luck } as i32
+    }
+
+    /// When the delta begins to move, of a rollout that began then.
+    pub fn sent_at(&self, began_at: i32) -> i32 {
+        let pause = self.story.delivery_pauses.iter().find(|pause| pause.contains(&began_at));
+        pause.map_or(began_at, |pause| self.sent_at(pause.end))
     }
 
     /// How long `check` takes on the boat, which is within a quarter of the usual.
@@ -244,11 +251,12 @@ impl World {
 
     pub fn may_switch(&self, boat: usize, time: i32) -> bool {
         self.story.window.is_none_or(|it| it.is_open(self.throw(Throw::Window, boat, 0), time))
+            && !self.story.switch_pauses.iter().any(|pause| pause.contains(&time))
     }
 
     /// How long after its first stage the operator gives up on a release.
     pub fn patience_s(&self) -> i32 {
-        END + self.story.window.map_or(0, |it| it.delay_s())
+        END + self.story.hindered_s + self.story.window.map_or(0, |it| it.delay_s())
     }
 
     /// How long a report takes to reach shore.

@@ -7,6 +7,7 @@ fn options(only: &str, boats: &[u16], rollouts: u64) -> Options {
         random: false,
         past: false,
         window: None,
+        hindered: false,
         boats: boats.to_vec(),
         rollouts,
         stories: Vec::new(),
