@@ -42,7 +42,7 @@ pub use finding::{Alert, Change, Evidence, Fault, Finding, Reason, Rule, Tally, 
 pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;
-pub use plan::{Better, Clock, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
+pub use plan::{Better, Clock, Crowding, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
 pub use prelude::Prelude;
 pub use shortfall::Shortfall;
 pub use step_back::{StepBack, Trials};

@@ -1,15 +1,21 @@
 //! What a signed stage says about how it is judged.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use driftnet_base::{BitSet, BoatId, seconds};
 use serde::{Deserialize, Serialize};
 
-use crate::constants::{LARGEST_GROUP, LONGEST_SLOT_S, MOST_TOSSES, SETTLE_S, SLOTS, TURN_S, WATCHED_TOSSES};
+use crate::{
+    constants::{LARGEST_GROUP, LONGEST_SLOT_S, MOST_TOSSES, SETTLE_S, SLOTS, TURN_S, WATCHED_TOSSES},
+    measurements::Tag,
+};
 
 /// Each metric adds about 30 bytes to every report.
 pub const MOST_METRICS: usize = 4;
-const LONGEST_NAME: usize = 32;
+pub(crate) const LONGEST_NAME: usize = 32;
 /// The last stage has the most draws: a holdback and two turns. Its pins take the place of one turn.
 pub(crate) const MOST_DRAWS: usize = 3;
 
@@ -51,6 +57,14 @@ pub struct Metric {
 pub enum Better {
     Higher,
     Lower,
+}
+
+/// Why one report cannot tell of some metrics.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Crowding {
+    TooMany(Vec<String>),
+    /// These two names have one tag.
+    Alike(String, String),
 }
 
 /// What shore drew by lot for one stage. A stage that the operator signs by hand has none.
@@ -123,6 +137,22 @@ impl Plan {
             return Err("a stage has too many lots");
         }
         self.metrics.iter().try_for_each(Metric::check)
+    }
+
+    /// Says why a report could not tell of this plan's metrics beside those of the `other`, which may be the same plan.
+    pub fn check_beside(&self, other: &Self) -> Result<(), Crowding> {
+        let names = BTreeSet::from_iter(self.metrics.iter().chain(&other.metrics).map(|it| it.name.as_str()));
+        let mut tags = BTreeMap::from([(Tag::of_metric(Metric::SCORE), Metric::SCORE)]);
+        for &name in &names {
+            if let Some(twin) = tags.insert(Tag::of_metric(name), name).filter(|&it| it != name) {
+                return Err(Crowding::Alike(twin.to_owned(), name.to_owned()));
+            }
+        }
+        if names.len() <= MOST_METRICS {
+            Ok(())
+        } else {
+            Err(Crowding::TooMany(names.into_iter().map(Into::into).collect()))
+        }
     }
 
     /// The length of a slot of measurements, unless `health` runs more seldom than this.

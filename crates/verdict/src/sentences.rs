@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Alert, Change, Evidence, Fault, Reason, Rule};
+use crate::{Alert, Change, Crowding, Evidence, Fault, MOST_METRICS, Reason, Rule};
 
 impl Display for Evidence {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -93,6 +93,17 @@ impl Display for Alert {
                     boats(unheard.len())
                 )
             }
+        }
+    }
+}
+
+impl Display for Crowding {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::TooMany(names) => {
+                write!(f, "a report has room for {MOST_METRICS} metrics, and would need {}", names.join(", "))
+            }
+            Self::Alike(one, other) => write!(f, "a report cannot tell the metrics {one} and {other} apart"),
         }
     }
 }

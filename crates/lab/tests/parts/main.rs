@@ -17,6 +17,7 @@ mod a_hold_is_a_length_of_time;
 mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;
+mod a_report_has_room_for_what_is_watched;
 mod a_rollout_keeps_to_its_plan;
 mod a_stage_is_a_set_of_boats;
 mod a_version_keeps_its_pause_and_its_rules;

@@ -76,7 +76,7 @@ impl Monitor {
             saved: Saved { is_running: true, ..saved },
             saver: Saver::default(),
         };
-        monitor.follow_stages(now, ledger);
+        monitor.follow_stages(now, ledger, installed);
         if has_crashed {
             monitor.logbook.note_crash(now);
         }
@@ -91,8 +91,8 @@ impl Monitor {
             installed.last_known_good(ledger).is_some_and(|it| it.model == Release::blank().model);
         let needs_baseline = self.needs_baseline(now);
         self.turns.count(now, needs_baseline, |version| ledger.release(version).is_some_and(is_ready));
-        if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat)) {
-            self.follow_stages(now, ledger);
+        if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat, &self.own(ledger, installed))) {
+            self.follow_stages(now, ledger, installed);
         }
         installed.set_aside(self.set_aside());
     }
@@ -105,9 +105,17 @@ impl Monitor {
         self.step_back.set_aside().filter(|_| !self.needs_any_model).map(Version)
     }
 
-    fn follow_stages(&mut self, now: Time, ledger: &Ledger) {
-        self.followed = stage_counts(ledger, self.boat).collect();
-        let staged = Staged::newest(ledger, self.boat);
+    /// The versions that the boat runs, is to load next, and has stepped back from.
+    fn own(&self, ledger: &Ledger, installed: &Installed) -> [Option<Version>; 3] {
+        let running = self.last_loaded.or_else(|| Some(installed.last_known_good(ledger)?.version));
+        let next = installed.targets(ledger, self.boat).find(|it| installed.has(it));
+        [running, next.map(|it| it.version), self.stepped_back().map(|it| it.from)]
+    }
+
+    fn follow_stages(&mut self, now: Time, ledger: &Ledger, installed: &Installed) {
+        let own = self.own(ledger, installed);
+        self.followed = stage_counts(ledger, self.boat, &own).collect();
+        let staged = Staged::followed(ledger, self.boat, &own);
         let stages: Vec<_> = staged.iter().map(Staged::for_verdict).collect();
         let versions = staged.iter().map(|it| it.release.version.0.into());
         self.logbook.follow(now, &Vec::from_iter(versions.zip(stages.iter().map(Vec::as_slice))));
@@ -273,14 +281,22 @@ impl Monitor {
     }
 }
 
-/// Changes whenever [`Staged::newest`] does, and is much quicker to work out.
-fn stage_counts(ledger: &Ledger, boat: BoatId) -> impl Iterator<Item = (ReleaseId, usize)> {
-    Staged::releases(ledger, boat).map(|release| (release.id(), ledger.stages(release).len()))
+/// Changes whenever [`Staged::followed`] does, and is much quicker to work out.
+fn stage_counts(
+    ledger: &Ledger,
+    boat: BoatId,
+    own: &[Option<Version>],
+) -> impl Iterator<Item = (ReleaseId, usize)> {
+    Staged::releases(ledger, boat, own)
+        .into_iter()
+        .map(|release| (release.id(), ledger.stages(release).len()))
 }
 
 /// The metrics that the stages of this version, and of newer ones, cannot do without.
 pub(crate) fn wanted_metrics(ledger: &Ledger, boat: BoatId, version: Version) -> Vec<&str> {
-    let staged = Staged::newest(ledger, boat).into_iter().filter(|it| it.release.version >= version);
+    let staged = Staged::followed(ledger, boat, &[Some(version)])
+        .into_iter()
+        .filter(|it| it.release.version >= version);
     let plans = staged.map(|it| it.plan_for(boat));
     let needed =
         plans.flat_map(|plan| plan.metrics.iter().filter(|metric| !metric.is_optional_among(&plan.metrics)));

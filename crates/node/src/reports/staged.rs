@@ -1,13 +1,15 @@
 //! The staged releases whose health a boat follows.
 
+use std::cmp::Reverse;
+
 use driftnet_release::{
-    BoatId, Release, Stage,
+    BoatId, Release, Stage, Version,
     verdict::{self, Plan},
 };
 
 use crate::ledger::Ledger;
 
-/// The most releases that are followed: far more than are ever on trial at once. A thief of the rollout key can stage
+/// Besides the releases that are in use, a boat follows the newest, up to this many in all. A thief of the rollout key can stage
 /// thousands.
 const MAX_RELEASES: usize = 8;
 
@@ -18,10 +20,10 @@ pub(super) struct Staged<'a> {
 }
 
 impl<'a> Staged<'a> {
-    /// The newest staged releases that are meant for the boat, oldest first. Of two with one number, only the first is
-    /// followed.
-    pub fn newest(ledger: &'a Ledger, boat: BoatId) -> Vec<Self> {
-        let staged = Self::releases(ledger, boat).map(|release| Self {
+    /// The staged releases that the boat follows, oldest first. `own` are the versions that it runs and is to load next. Of
+    /// two with one number, only the first is followed.
+    pub fn followed(ledger: &'a Ledger, boat: BoatId, own: &[Option<Version>]) -> Vec<Self> {
+        let staged = Self::releases(ledger, boat, own).into_iter().map(|release| Self {
             release,
             stages: ledger.stages(release).iter().filter(|stage| stage.retry == 0).collect(),
         });
@@ -31,11 +33,23 @@ impl<'a> Staged<'a> {
         staged
     }
 
-    /// The releases that [`newest`](Self::newest) looks at, newest first.
-    pub fn releases(ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
+    /// The releases that [`followed`](Self::followed) looks at, newest first.
+    pub fn releases(ledger: &'a Ledger, boat: BoatId, own: &[Option<Version>]) -> Vec<&'a Release> {
         let is_meant =
             move |release: &&Release| ledger.stages(release).iter().any(|it| it.is_meant_for(boat));
-        ledger.live().filter(is_meant).take(MAX_RELEASES)
+        let mut releases = Vec::from_iter(ledger.live().filter(is_meant).take(MAX_RELEASES + 1));
+        if releases.len() > MAX_RELEASES {
+            // Those in service include any that holds this boat back, or that it is a control of, while some boat is to run it.
+            let own = own.iter().filter_map(|&version| ledger.live().find(|it| Some(it.version) == version));
+            let mut in_use = Vec::from_iter(own.chain(ledger.in_service()).filter(is_meant));
+            in_use.sort_by_key(|it| (Reverse(it.version), it.id()));
+            in_use.dedup();
+            releases.retain(|it| !in_use.contains(it));
+            releases.truncate(MAX_RELEASES.saturating_sub(in_use.len()));
+            releases.append(&mut in_use);
+            releases.sort_by_key(|it| Reverse(it.version));
+        }
+        releases
     }
 
     pub fn for_verdict(&self) -> Vec<verdict::Stage<'a>> {

@@ -357,3 +357,23 @@ fn a_boat_misses_only_a_mate_that_it_has_heard_for_a_while() {
     };
     assert_eq!([1, 2, 4].map(misses_it), [false, false, true]);
 }
+
+#[test]
+fn trials_on_another_boat_do_not_crowd_out_the_version_that_this_one_runs() {
+    for trials in [7, 8, 16] {
+        let mut boat = Boat::new([0.9, 0.9]);
+        boat.stage(|_| {});
+        boat.pass(400);
+        for version in 3..3 + trials {
+            let trial = publish(version, &FLEET.factory);
+            let mut stage = Stage::for_all(trial.release.id(), Version(version), Epoch::FIRST);
+            (stage.percent, stage.boats) = (1.0, Some(BitSet::from_iter([2])));
+            stage.plan.signed_at = Clock(SIGNED_AT.0 + version);
+            boat.bench.hear(&trial.records[0]);
+            boat.bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+        }
+        boat.scores[1] = 0.4;
+        boat.pass(120);
+        assert!(boat.report().health.is_low && boat.baseline() == Some(Score::new(0.9)), "{trials} trials");
+    }
+}

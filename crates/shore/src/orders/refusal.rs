@@ -39,6 +39,12 @@ pub enum Refusal {
     ClearedAway(Version),
     #[error("{0}")]
     BadMetrics(&'static str),
+    #[error("{0}; have `health` give one of them another name")]
+    AlikeMetrics(String),
+    #[error(
+        "boats still report on version {beside}, and {why}; leave a metric out, or stage version {beside} again without it"
+    )]
+    CrowdedMetrics { beside: Version, why: String },
     #[error("version {version} has no metric {name:?} to switch off; it is judged by: {watched}")]
     NotWatched { version: Version, name: String, watched: String },
     #[error("a rollout can hold back at most {most}% of the fleet")]

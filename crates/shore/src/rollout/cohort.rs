@@ -15,7 +15,7 @@ use driftnet_release::{
     verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoats, cohort_size, draw},
 };
 
-use super::{audience::audience, case, settings::settings};
+use super::{audience::audience, case, room::check_metrics, settings::settings};
 use crate::{
     context::{Conclusion, Context, TrackFacts},
     log::AuditAction,
@@ -65,6 +65,8 @@ pub(crate) fn draw_stage(track: TrackFacts, step: &Step, on_hold: &BitSet) -> Re
 
     let after_the_last = earlier.iter().map(|stage| Clock(stage.plan.signed_at.0.saturating_add(1)));
     let signed_at = after_the_last.fold(track.cx.verdict_clock(), Clock::max);
+    let plan = Plan { lots: cohort.lots, ..step.staging.watch.to_plan(signed_at)? };
+    check_metrics(track, release, &plan, &roster)?;
     // A stage below 100% names its boats even if they are the whole fleet, so that it takes in no later enrolments.
     let named = || roster.boats.iter().map(|member| member.id.0).collect();
     Ok(Stage {
@@ -75,7 +77,7 @@ pub(crate) fn draw_stage(track: TrackFacts, step: &Step, on_hold: &BitSet) -> Re
         epoch: ledger.trust().epoch(),
         percent,
         boats: (percent < 100.0).then(|| cohort.boats.unwrap_or_else(named)),
-        plan: Plan { lots: cohort.lots, ..step.staging.watch.to_plan(signed_at)? },
+        plan,
         excluded: wishes.excluded,
         hold_back_s: step.hold_back_s,
         retry: 0,

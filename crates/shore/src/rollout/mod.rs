@@ -3,6 +3,7 @@ mod case;
 mod cohort;
 mod recalls;
 mod retry;
+mod room;
 mod settings;
 mod steering;
 mod trials;

@@ -42,8 +42,11 @@ impl Logbook {
             // Faults from while the boat waited for its turn are not the new version's either.
             baseline.had_faults |= had_faults;
             // A version that the boat has had to leave may have been sick, and would make the next look well.
-            baseline.is_open = baseline.version > Some(version);
-            if baseline.is_open {
+            let is_spoilt = baseline.version > Some(version);
+            // A switch that comes before the first sample must not leave the boat with nothing to compare a later release by.
+            let is_ahead = self.role.version_of(baseline.stage) > Some(version);
+            baseline.is_open = is_spoilt || baseline.is_open && baseline.means.is_empty() && is_ahead;
+            if is_spoilt {
                 baseline.replaced.append(&mut baseline.means);
                 baseline.earlier = Default::default();
                 baseline.had_faults = false;
@@ -100,16 +103,16 @@ impl Logbook {
             return;
         }
         let from = self.back(now, SLOTS as u32);
-        let mean = |&metric: &Tag| Some((metric, self.samples.mean(metric, from)? as f32));
+        let mean = |&(metric, _): &(Tag, _)| Some((metric, self.samples.mean(metric, from)? as f32));
         let means: Vec<_> = self.role.measured.iter().filter_map(mean).collect();
         if means.is_empty() {
             return;
         }
-        let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
+        let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at() && now >= self.catches_up_until;
         let samples = self.samples.since(means[0].0, from).count().try_into().unwrap_or(u8::MAX);
         let in_doubt = self.version_in_doubt(now).map(|running| {
             let own = self.baseline_for(running).filter(|it| !it.means.is_empty());
-            let before = |&metric: &Tag| {
+            let before = |&(metric, _): &(Tag, _)| {
                 let level = own.and_then(|it| it.mean(metric));
                 Some((metric, level.or_else(|| self.level_before(self.saved.version, metric))?))
             };

@@ -7,7 +7,7 @@ use crate::{Better, Metric, measurements::Tag};
 #[derive(Clone, Debug, Default)]
 pub(super) struct ScoreSource {
     /// The metric of which the latest score was a copy.
-    copy_of: Option<Tag>,
+    copy_of: Option<String>,
     was_ever_printed: bool,
 }
 
@@ -16,7 +16,7 @@ impl ScoreSource {
     pub fn note<'a>(&mut self, sample: &[(&'a str, f64)]) -> Vec<(&'a str, f64)> {
         let metrics = Vec::from_iter(sample.iter().copied().filter(|it| it.0 != Metric::SCORE_IS_A_COPY));
         if metrics.len() < sample.len() {
-            self.copy_of = metrics.iter().find(|it| it.0 != Metric::SCORE).map(|it| Tag::of_metric(it.0));
+            self.copy_of = metrics.iter().find(|it| it.0 != Metric::SCORE).map(|it| it.0.to_owned());
         } else if metrics.iter().any(|it| it.0 == Metric::SCORE) {
             *self = Self { copy_of: None, was_ever_printed: true };
         }
@@ -32,13 +32,12 @@ impl Logbook {
             .role
             .metrics
             .iter()
-            .any(|(tag, it)| Some(*tag) == source.copy_of && it.better == Better::Lower)
+            .any(|(_, it)| Some(&it.name) == source.copy_of.as_ref() && it.better == Better::Lower)
         {
             return;
         }
         let score = Tag::of_metric(Metric::SCORE);
-        self.samples.remove(score);
-        self.given.remove(&score);
+        self.samples.remove(Metric::SCORE);
         for baseline in self.saved.baselines.iter_mut().filter(|it| it.mean(score).is_some()) {
             if !source.was_ever_printed && baseline.earlier.0.iter().all(|it| it.0 != score) {
                 baseline.means.retain(|it| it.0 != score);

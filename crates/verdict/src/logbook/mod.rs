@@ -15,12 +15,7 @@ mod saved;
 mod usual;
 mod voice;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use driftnet_base::{BoatId, Time, seconds};
 
@@ -39,7 +34,7 @@ pub use self::{
     voice::{Radio, Urgency},
 };
 use crate::{
-    Clock, MOST_METRICS, Measurements, Metric, Stage,
+    Clock, MOST_METRICS, Measurements, Stage,
     constants::{
         BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, STILL_THERE_S,
         WINDOW_SLOTS,
@@ -70,8 +65,8 @@ pub struct Logbook {
     samples: Samples,
     score_source: ScoreSource,
     has_succeeded: bool,
-    /// Every metric that `health` has given in this start.
-    given: BTreeSet<Tag>,
+    /// Until when baselines stay open for a metric that the boat had no room for before a stage named it.
+    catches_up_until: Time,
     failures: Vec<Time>,
     /// The level of each of the role's metrics when the boat last reported.
     said: [Option<f64>; MOST_METRICS],
@@ -87,6 +82,8 @@ impl Logbook {
         for baseline in &mut saved.baselines {
             baseline.earlier = (baseline.means.clone(), baseline.samples);
         }
+        let mut samples = Samples::default();
+        samples.watch(std::iter::empty());
         Self {
             boat,
             sample_every,
@@ -100,10 +97,10 @@ impl Logbook {
             loaded_at: None,
             recovery: Recovery::default(),
             relapse_at_s: 0,
-            samples: Samples::default(),
+            samples,
             score_source: ScoreSource::default(),
             has_succeeded: false,
-            given: BTreeSet::new(),
+            catches_up_until: now,
             failures: Vec::new(),
             said: [None; MOST_METRICS],
             has_told_of_soak: false,
@@ -135,6 +132,10 @@ impl Logbook {
         if old.watched != self.role.watched {
             self.voice.watch(now, self.role.watched.map(|(_, group)| group));
         }
+        if self.samples.watch(self.role.measured.iter().map(|(_, it)| it.name.as_str())) {
+            let window = seconds((WINDOW_SLOTS[0] * self.slot_s()).into());
+            self.catches_up_until = now + window + self.sample_every.unwrap_or_default();
+        }
         if old.metrics != self.role.metrics {
             self.said = self.levels(now);
         }
@@ -155,9 +156,12 @@ impl Logbook {
         if is_revert {
             self.recovery = if self.was_well(now) { Recovery::default() } else { Recovery::begin(now) };
             self.forget_troubles();
-            self.samples = Samples::default();
+            self.samples.clear();
         }
         self.saved.version = Some(version);
+        if self.role.choose_metrics(Some(version)) {
+            self.said = self.levels(now);
+        }
         if let Some(left) = left {
             self.review_baselines(version, had_faults);
             self.samples.forget_usual();
@@ -194,7 +198,7 @@ impl Logbook {
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         let values = &self.score_source.note(values);
         self.has_succeeded = true;
-        self.given.extend(values.iter().map(|(name, _)| Tag::of_metric(name)));
+        self.samples.note_names(values);
         if !self.recovery.is_over(now, now >= self.settled_at()) {
             return self.note_sample_in_recovery(now, values);
         }
@@ -202,9 +206,7 @@ impl Logbook {
             self.saved.fell_at_s = Some(self.relapse_at_s);
             self.has_changed = true;
         }
-        let score = Tag::of_metric(Metric::SCORE);
-        let is_watched = |metric| metric == score || self.role.measured.contains(&metric);
-        self.samples.push(now, values, self.memory(), is_watched);
+        self.samples.push(now, values, self.memory());
         self.discard_false_score();
         if self.has_lost_a_metric(now) {
             self.note_failed_sample(now);
@@ -294,13 +296,15 @@ impl Logbook {
     pub fn needs_baseline(&self, now: Time) -> bool {
         // One power cut says nothing of how long this run will last.
         let keeps_crashing = |it: &Baseline| it.crashes > 1 || it.crashes > 0 && self.has_faults(now);
-        let is_thin =
-            |it: &Baseline| it.means.is_empty() || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE;
+        let is_catching_up = now < self.catches_up_until;
+        let is_thin = |it: &Baseline| {
+            it.means.is_empty() || is_catching_up || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE
+        };
         let is_loading = self.loaded_at.is_none() && now - self.started_at < seconds(BOOT_S.into());
         // The sample that shows a recovery does not count.
         let runs = 2 + u32::from(self.recovery.is_on(now));
         let may_come = self.sample_every.is_some_and(|every| {
-            is_loading || self.is_booting(now) || now < self.settled_at() + runs * every
+            is_loading || is_catching_up || self.is_booting(now) || now < self.settled_at() + runs * every
         });
         may_come && self.saved.baselines.iter().any(|it| it.is_open && is_thin(it))
     }
@@ -340,7 +344,7 @@ impl Logbook {
         let end = self.clock.last_beat(now, slot_s, 0);
         // Shore takes a baseline with no value since for a `health` that cannot be started. This one prints other things.
         let gives_others =
-            self.has_succeeded && !self.role.metrics.iter().any(|it| self.given.contains(&it.0));
+            self.has_succeeded && !self.role.metrics.iter().any(|it| self.samples.was_given(it.0));
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
             Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, slot_s))
@@ -393,7 +397,7 @@ impl Logbook {
     fn has_lost_a_metric(&self, now: Time) -> bool {
         let Some(running) = self.role.staging_of(self.saved.version) else { return false };
         running.metrics.iter().any(|&(tag, _)| {
-            self.given.contains(&tag)
+            self.samples.was_given(tag)
                 && self.samples.since(tag, now).next().is_none()
                 && self.baseline_for(running).is_some_and(|it| it.mean(tag).is_some())
         })

@@ -54,7 +54,7 @@ impl Logbook {
         };
         let slot_s = self.reported_slot_s(now);
         let end = self.clock.last_beat(now, slot_s, 0);
-        let mean = |&metric: &Tag| {
+        let mean = |&(metric, _): &(Tag, _)| {
             let slots = self.samples.slots(metric, self.settling(), end, slot_s);
             let current =
                 self.samples.slots_since(self.settled_at(), end, slot_s).min(PRELUDE_SLOTS as usize);

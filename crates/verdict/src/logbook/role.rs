@@ -19,7 +19,9 @@ pub(super) struct Role {
     /// The metrics that the boat reports.
     pub metrics: Vec<(Tag, Metric)>,
     /// Those that it keeps baselines of, for which a report may have no room.
-    pub measured: Vec<Tag>,
+    pub measured: Vec<(Tag, Metric)>,
+    /// The version of each stage.
+    versions: Vec<(Tag, u64)>,
     pub slot_s: u32,
     pub settle: Duration,
     pub soak_s: u32,
@@ -74,6 +76,7 @@ impl Role {
         let mut role = Self {
             metrics: Vec::new(),
             measured: Vec::new(),
+            versions: releases.iter().flat_map(|it| it.tags().map(|tag| (tag, it.version))).collect(),
             slot_s: newest.map_or(1, |it| it.plan.slot_s()),
             settle: newest.map_or(Duration::ZERO, |it| it.plan.settle()),
             soak_s: newest.map_or(u32::MAX, |it| it.plan.soak_s),
@@ -91,12 +94,16 @@ impl Role {
             None => it.holding(boat),
         };
         let anchored = releases.iter().filter(|it| anchor(it).is_some());
-        role.choose_metrics(newest.into_iter().chain(anchored).chain(&releases));
-        role.join_groups(
-            boat,
-            &releases,
-            releases.iter().filter_map(anchor).take(MOST_BASELINES / 2).collect(),
-        );
+        for (tag, metric) in newest.into_iter().chain(anchored).chain(&releases).flat_map(Release::metrics) {
+            if role.measured.iter().all(|it| it.0 != tag) {
+                role.measured.push((tag, metric));
+            }
+        }
+        role.choose_metrics(running);
+        // However many releases hold the boat back, they leave room for those that are its own.
+        let (staged, holding): (Vec<_>, Vec<_>) = releases.iter().partition(|it| it.staging(boat).is_some());
+        let anchors = staged.into_iter().chain(holding).filter_map(anchor).take(MOST_BASELINES / 2).collect();
+        role.join_groups(boat, &releases, anchors);
         role
     }
 
@@ -105,24 +112,34 @@ impl Role {
         self.stagings.iter().find(|it| Some(it.version) == version)
     }
 
-    fn choose_metrics<'a>(&mut self, most_needed_first: impl Iterator<Item = &'a Release<'a>>) {
-        for (tag, metric) in most_needed_first.flat_map(Release::metrics) {
-            if !self.measured.contains(&tag) {
-                self.measured.push(tag);
-                self.metrics.push((tag, metric));
-            }
-        }
-        self.metrics.truncate(MOST_METRICS);
+    pub fn version_of(&self, stage: Tag) -> Option<u64> {
+        self.versions.iter().find(|it| it.0 == stage).map(|it| it.1)
+    }
+
+    /// Fills the room that a report has, first with the metrics of the version that the boat runs. Returns whether that has
+    /// changed anything.
+    pub fn choose_metrics(&mut self, running: Option<u64>) -> bool {
+        let own = self.staging_of(running).map_or(&[][..], |it| &it.metrics);
+        let is_own = |tag: Tag| own.iter().any(|it| it.0 == tag);
+        let others = self.measured.iter().map(|it| it.0).filter(|&it| !is_own(it));
+        let others = Vec::from_iter(others.take(MOST_METRICS.saturating_sub(own.len())));
+        let chosen =
+            self.measured.iter().filter(|it| is_own(it.0) || others.contains(&it.0)).cloned().collect();
+        let before = std::mem::replace(&mut self.metrics, chosen);
         // With no stage at all, the score is still reported, for display.
         if self.metrics.is_empty() {
             self.metrics.push((Tag::of_metric(Metric::SCORE), Metric::score(f64::INFINITY)));
         }
+        before != self.metrics
     }
 
     /// Finds the boat's group mates, and the stages whose baselines shore will compare them by.
     fn join_groups(&mut self, boat: BoatId, releases: &[Release], mut needed: Vec<Clock>) {
-        let mut spare = Vec::new();
-        for release in releases {
+        let (mut spare, mut superseded) = (Vec::new(), Vec::new());
+        for (at, release) in releases.iter().enumerate() {
+            // Trials that have followed one another on a few boats must not crowd out the version that the rest run.
+            let is_superseded = at >= NEWEST_RELEASES && release.is_superseded_by(&releases[..at]);
+            let needed = if is_superseded { &mut superseded } else { &mut needed };
             needed.extend(release.staging(boat));
             needed.push(release.plan.signed_at);
             for stage in release.stages.iter().rev() {
@@ -142,7 +159,7 @@ impl Role {
         let staged_by = |mate| releases.iter().find(|it| it.staging(mate).is_some()).unwrap_or(&releases[0]);
         self.answerable = self.mates.iter().map(|&mate| staged_by(mate).version).collect();
         let room = MOST_BASELINES - usize::from(self.uncompared.is_some());
-        for stage in needed.into_iter().chain(spare) {
+        for stage in needed.into_iter().chain(superseded).chain(spare) {
             if self.baselines.len() < room && !self.baselines.contains(&stage) {
                 self.baselines.push(stage);
             }
@@ -181,6 +198,16 @@ impl<'a> Release<'a> {
 
     fn metrics(&self) -> impl Iterator<Item = (Tag, Metric)> {
         self.plan.metrics.iter().map(|metric| (Tag::of_metric(&metric.name), metric.clone()))
+    }
+
+    fn tags(&self) -> impl Iterator<Item = Tag> {
+        self.stages.iter().map(|stage| Tag::of_stage(stage.plan.signed_at))
+    }
+
+    /// Whether it names its boats, and these releases have staged them all.
+    fn is_superseded_by(&self, newer: &[Self]) -> bool {
+        let has_left = |boat| newer.iter().any(|it| it.staging(BoatId(boat)).is_some());
+        self.stages.iter().all(|stage| stage.boats.is_some_and(|boats| boats.iter().all(has_left)))
     }
 
     fn is_for_everyone(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A boat's recent runs of `health`.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -9,14 +9,20 @@ use std::{
 use driftnet_base::Time;
 
 use super::usual::Usual;
-use crate::{constants::SLOTS, measurements::Tag};
+use crate::{Metric, constants::SLOTS, measurements::Tag, plan::LONGEST_NAME};
 
 /// A stage may name any metric that `health` prints, so a boat keeps this many besides those that are watched.
 const MOST_KEPT: usize = 256;
 
+/// Samples are kept by name. A tag is too short to tell a thousand names apart, and stands only for a watched one.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Samples {
-    metrics: BTreeMap<Tag, Kept>,
+    metrics: BTreeMap<String, Kept>,
+    watched: BTreeMap<Tag, String>,
+    /// Whether the latest run gave more metrics than there was room for.
+    has_overflowed: bool,
+    /// The watched metrics that `health` has given in this start.
+    given: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -27,20 +33,49 @@ struct Kept {
 }
 
 impl Samples {
+    /// Takes the metrics to keep in any case, the most needed first. Returns whether `health` may have been giving one of
+    /// them, for which there was no room.
+    pub fn watch<'a>(&mut self, names: impl Iterator<Item = &'a str>) -> bool {
+        let before = std::mem::take(&mut self.watched);
+        for name in std::iter::once(Metric::SCORE).chain(names) {
+            self.watched.entry(Tag::of_metric(name)).or_insert_with(|| name.to_owned());
+        }
+        let is_given = |name: &&String| self.given.contains(*name) || self.metrics.contains_key(*name);
+        self.given = self.watched.values().filter(is_given).cloned().collect();
+        let mut new = self.watched.iter().filter(|(tag, name)| before.get(tag) != Some(name));
+        self.has_overflowed && new.any(|(_, name)| !self.metrics.contains_key(name))
+    }
+
+    /// Notes which metrics a run gave, even if its values do not count.
+    pub fn note_names(&mut self, values: &[(&str, f64)]) {
+        for name in self.watched.values() {
+            if !self.given.contains(name) && values.iter().any(|it| it.0 == name) {
+                self.given.insert(name.clone());
+            }
+        }
+    }
+
+    pub fn was_given(&self, metric: Tag) -> bool {
+        self.watched.get(&metric).is_some_and(|name| self.given.contains(name))
+    }
+
     /// Adds one run's values. Forgets those that are older than `keep`, and the metrics that have none left.
-    pub fn push(
-        &mut self,
-        now: Time,
-        values: &[(&str, f64)],
-        keep: Duration,
-        is_watched: impl Fn(Tag) -> bool,
-    ) {
-        for &(name, value) in values.iter().filter(|(_, value)| (*value as f32).is_finite()) {
-            let metric = Tag::of_metric(name);
-            if self.metrics.len() < MOST_KEPT || self.metrics.contains_key(&metric) || is_watched(metric) {
-                let kept = self.metrics.entry(metric).or_default();
-                kept.recent.push_back((now, value as f32));
-                kept.usual.push(now, value as f32);
+    pub fn push(&mut self, now: Time, values: &[(&str, f64)], keep: Duration) {
+        self.has_overflowed = false;
+        let is_of_use =
+            |(name, value): &&(&str, f64)| name.len() <= LONGEST_NAME && (*value as f32).is_finite();
+        for &(name, value) in values.iter().filter(is_of_use) {
+            if !self.metrics.contains_key(name)
+                && (self.metrics.len() < MOST_KEPT || self.watched.values().any(|it| it == name))
+            {
+                self.metrics.insert(name.to_owned(), Kept::default());
+            }
+            match self.metrics.get_mut(name) {
+                Some(kept) => {
+                    kept.recent.push_back((now, value as f32));
+                    kept.usual.push(now, value as f32);
+                }
+                None => self.has_overflowed = true,
             }
         }
         self.metrics.retain(|_, Kept { recent, .. }| {
@@ -49,8 +84,17 @@ impl Samples {
         });
     }
 
+    /// Forgets every value.
+    pub fn clear(&mut self) {
+        self.metrics.clear();
+    }
+
+    fn of(&self, metric: Tag) -> Option<&Kept> {
+        self.metrics.get(self.watched.get(&metric)?)
+    }
+
     pub fn usual(&self, metric: Tag) -> Option<f64> {
-        self.metrics.get(&metric)?.usual.level()
+        self.of(metric)?.usual.level()
     }
 
     /// Another version has other levels.
@@ -60,23 +104,27 @@ impl Samples {
 
     /// The values from `from` on, newest first.
     pub fn since(&self, metric: Tag, from: Time) -> impl Iterator<Item = (Time, f64)> {
-        let values = self.metrics.get(&metric).map(|kept| &kept.recent);
-        let newest_first = values.into_iter().flat_map(|values| values.iter().rev());
-        newest_first.take_while(move |(at, _)| *at >= from).map(|&(at, value)| (at, value.into()))
+        self.of(metric).into_iter().flat_map(move |kept| kept.since(from))
     }
 
     pub fn mean(&self, metric: Tag, from: Time) -> Option<f64> {
-        let (sum, count) =
-            self.since(metric, from).fold((0.0, 0.0), |(sum, count), (_, it)| (sum + it, count + 1.0));
-        (count > 0.0).then(|| sum / count)
+        self.of(metric)?.mean(from)
     }
 
+    /// The mean of every metric that its tag names beyond doubt: a watched one, or one that shares it with no other.
     pub fn means(&self, from: Time) -> Vec<(Tag, f32)> {
-        self.metrics.keys().filter_map(|&metric| Some((metric, self.mean(metric, from)? as f32))).collect()
+        let mut by_tag = BTreeMap::new();
+        for (name, kept) in &self.metrics {
+            by_tag.entry(Tag::of_metric(name)).and_modify(|it| *it = None).or_insert(Some(kept));
+        }
+        by_tag.extend(self.watched.keys().map(|&tag| (tag, self.of(tag))));
+        by_tag.into_iter().filter_map(|(tag, kept)| Some((tag, kept?.mean(from)? as f32))).collect()
     }
 
-    pub fn remove(&mut self, metric: Tag) {
-        self.metrics.remove(&metric);
+    /// As if `health` had never given this metric.
+    pub fn remove(&mut self, name: &str) {
+        self.metrics.remove(name);
+        self.given.remove(name);
     }
 
     /// Forgets the values from this span, in which a version that has since been left was still settling.
@@ -113,6 +161,17 @@ impl Samples {
             }
         }
         slots.map(|(sum, count)| (count > 0.0).then(|| sum / count))
+    }
+}
+
+impl Kept {
+    fn since(&self, from: Time) -> impl Iterator<Item = (Time, f64)> {
+        self.recent.iter().rev().take_while(move |(at, _)| *at >= from).map(|&(at, value)| (at, value.into()))
+    }
+
+    fn mean(&self, from: Time) -> Option<f64> {
+        let (sum, count) = self.since(from).fold((0.0, 0.0), |(sum, count), (_, it)| (sum + it, count + 1.0));
+        (count > 0.0).then(|| sum / count)
     }
 }
 

@@ -244,3 +244,22 @@ fn a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics() {
         assert_eq!(voyage.verdict(2) == Verdict::Promote, passes, "{:?}", voyage.verdict(2));
     }
 }
+
+#[test]
+fn a_revert_before_the_first_sample_costs_no_control_its_baseline() {
+    let mut voyage = Voyage::new(6);
+    voyage.stage_all(2);
+    voyage.sail(10, well);
+    voyage.stage(3, 3, &[], Style::ByHand);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+    voyage.sail(10, well);
+    voyage.roll_back(2);
+    voyage.sail(0, well);
+    for boat in &mut voyage.boats {
+        boat.version = 1;
+        boat.logbook.note_load(time(voyage.now), 1);
+    }
+    voyage.sail(130, well);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = true);
+    assert!(voyage.recalls(3, 200, |boat| if boat.version == 3 { 0.5 } else { WELL }));
+}

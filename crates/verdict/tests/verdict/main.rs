@@ -11,6 +11,7 @@ mod falls_beside_steady_neighbours;
 mod fleet;
 mod healthy_must_be_shown;
 mod lots_are_fair;
+mod no_bound_drops_what_is_in_use;
 mod one_version_answers_for_no_other;
 mod open_bugs;
 mod shore_judges;
