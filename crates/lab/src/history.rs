@@ -311,6 +311,10 @@ pub enum Happening {
     FalseStatus {
         version: Version,
     },
+    /// In `sim`: the boat's detector had this version, and the boat had ruled that out.
+    RuledOut {
+        version: Version,
+    },
     /// In `sim`: from now on, this shore's status says this of a boat that has a clone.
     SaysOfClone {
         whom: String,
@@ -389,6 +393,7 @@ impl Happening {
             | Self::SentBad { version }
             | Self::SentRolledBack { version }
             | Self::FalseDelivery { version }
+            | Self::RuledOut { version }
             | Self::FalseStatus { version } => Some(version),
             _ => None,
         }

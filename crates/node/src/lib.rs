@@ -48,7 +48,7 @@ pub use driftnet_base::{
     Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, RadioNumber, Rests, Time, backoff,
 };
 pub use driftnet_transfer as transfer;
-pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
+pub use install::{Has, LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use instructions::AirOrderStatus;
 pub use journal::HostClocks;
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};

@@ -18,15 +18,14 @@ pub(super) fn is_asked(history: &[Line]) -> bool {
 
 pub(super) fn check(log: &Log) -> Vec<Breach> {
     let (mut breaches, mut waived, mut newest) = (Vec::new(), BTreeSet::new(), FACTORY);
-    // The version that the boat knows its detector to run, and the latest yes.
+    // The sound version that the detector runs, and the latest yes. Neither a restart nor a failed load takes it off.
     let (mut running, mut yes) = (None, None);
     for entry in &log.entries {
         match *entry.event {
             Happening::Waive { version } => _ = waived.insert(version),
             Happening::SaidYes { version } => yes = Some((version, entry.awake)),
-            Happening::Activated { version } => running = Some(version),
             Happening::Running { version, .. } => {
-                let was_running = running.take().is_some();
+                let was_running = running.replace(version).is_some();
                 let may = yes.is_some_and(|(to, at)| to == version && entry.awake - at <= JUST_BEFORE);
                 if version > newest && was_running && !may && !waived.contains(&version) {
                     breaches.push((
@@ -41,8 +40,7 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
             {
                 running = None
             }
-            Happening::Stopped | Happening::LoadFailed { .. } => running = None,
-            ref event if event.stops() => running = None,
+            Happening::Stopped => running = None,
             _ => {}
         }
     }

@@ -47,6 +47,9 @@ pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
                 breaches
                     .push((entry.t, format!("said that it ran version {version}, and its detector did not")));
             }
+            Happening::RuledOut { version } => {
+                breaches.push((entry.t, format!("had ruled out version {version}, which its detector had")));
+            }
             _ => {}
         }
     }

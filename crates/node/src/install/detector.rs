@@ -14,7 +14,7 @@ use driftnet_release::{Release, Version};
 use driftnet_store::{Contents, current_link, version_folder};
 
 use super::{
-    Installed,
+    Has, Installed,
     holdings::Holdings,
     timers::STOP_AFTER,
     watchdog::{Stop, Watchdog},
@@ -27,6 +27,8 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Detector {
     confirmed: Option<Release>,
+    /// `stop` has succeeded, and no load has begun since.
+    is_off: bool,
     /// What `current` may lead to. That is one version, except at a start and after a swap that has not succeeded.
     current: Holdings,
     may_have: Holdings,
@@ -81,6 +83,24 @@ impl Detector {
 
     pub fn current(&self) -> &Holdings {
         &self.current
+    }
+
+    pub fn has(&self) -> Has<'_> {
+        match self.confirmed() {
+            Some(release) => Has::Surely(release),
+            None if self.is_off && !self.may_have_forbidden() => Has::Nothing,
+            None => self.unsure(),
+        }
+    }
+
+    /// The answer if what the detector last said is not to be believed.
+    pub fn unsure(&self) -> Has<'_> {
+        Has::Maybe { versions: self.may_have.all().collect(), or_unknown: self.inherited.is_some() }
+    }
+
+    /// Whether a model that is rolled back or corrupt has yet to be replaced, or comes back after each `stop`.
+    pub fn needs_replacing(&self) -> bool {
+        self.may_have_forbidden() && (self.watchdog.is_owed_a_stop() || self.is_off)
     }
 
     /// The version that the detector has confirmed, unless it may have something forbidden in its place.
@@ -198,6 +218,7 @@ impl Detector {
 
     /// The next load or `stop` rids the detector of it.
     pub fn add(&mut self, release: &Release) {
+        self.is_off = false;
         self.may_have.add(release);
     }
 
@@ -221,6 +242,7 @@ impl Detector {
         let folder = version_folder(release);
         self.call(out, DetectorCall { track: out.track, hook, version: release.version, folder });
         if hook.loads() {
+            self.is_off = false;
             self.may_load(release);
         }
     }
@@ -242,7 +264,7 @@ impl Detector {
 
     /// Forgets what the detector confirmed, so that its version is loaded again.
     pub fn doubt(&mut self) {
-        self.confirmed = None;
+        (self.confirmed, self.is_off) = (None, false);
     }
 
     /// `check` or `may_switch` has ended, or a command that loads has failed. None of those tells what the detector has.
@@ -264,6 +286,7 @@ impl Detector {
             return self.watchdog.handle_stop_failed(now);
         }
         self.handle_success();
+        self.is_off = true;
         self.watchdog.handle_stopped(now, self.may_have_forbidden());
         if self.watchdog.last_stop() == Some(Stop::Confirmed) {
             out.event(Event::NothingToRun { version });

@@ -6,13 +6,14 @@
 //! | `goals`, `upgrade`, `builder`, `relay_set` | Choose the versions to build, and the chunks to fetch. |
 //! | `search` | Finds a whole model when its deltas are gone. |
 //! | `activator`, `retries` | Give the detector one version after another. |
-//! | `detector`, `holdings`, `watchdog` | Track what the detector may have, and stop it if that is forbidden. |
+//! | `detector`, `has`, `holdings`, `watchdog` | Track what the detector may have, and stop it if that is forbidden. |
 //! | `scrubber`, `parities`, `read_errors` | Find corruption. |
 
 mod activator;
 mod builder;
 mod detector;
 mod goals;
+mod has;
 mod holdings;
 mod installed;
 mod parities;
@@ -41,6 +42,7 @@ pub(crate) use self::{
     upgrade::is_at_hand,
 };
 pub use self::{
+    has::Has,
     timers::{LOADED_BY, STOP_AFTER, STOP_LIMIT},
     watchdog::Stop,
 };

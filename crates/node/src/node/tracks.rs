@@ -9,6 +9,7 @@ use driftnet_transfer::Input;
 
 use super::Node;
 use crate::{
+    install::Has,
     ledger::Ledger,
     output::{Answer, Hook},
     reports::{Reporter, wanted_metrics},
@@ -84,7 +85,12 @@ impl Node {
         self.track(release.track()).installed().is_held_on(release)
     }
 
-    /// The versions that the track's detector may have.
+    /// What the track's detector has, as far as this boat can know.
+    pub fn detector_has(&self, track: TrackName) -> Has<'_> {
+        self.track(track).has(self.cx.now)
+    }
+
+    /// The versions that the track's detector may have, or may take if it restarts by itself.
     pub fn detector_may_have(&self, track: TrackName) -> impl Iterator<Item = &Release> {
         self.track(track).detector_may_have()
     }

@@ -98,6 +98,15 @@ impl Doubt {
                 .any(|(_, it)| cx.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
     }
 
+    /// The digests that suggest a record which this station lacks. The empty one stands for a hidden rollback.
+    pub fn claims(&self, now: Time, interfaces: &Interfaces) -> Vec<Digest> {
+        let differing = interfaces.neighbours().filter(|(_, it)| self.differs(it));
+        differing
+            .map(|(_, it)| Digest(it.digest))
+            .chain((now < self.hidden_until).then(Digest::default))
+            .collect()
+    }
+
     /// Whether new rollbacks or amendments arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
     pub fn is_behind(&self, cx: &Context, interfaces: &Interfaces, next: &Release) -> bool {
         cx.now < self.expects_rollbacks_until(cx.now, next.track(), next.epoch).max(self.amended_until)

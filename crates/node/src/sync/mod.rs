@@ -39,7 +39,7 @@ use crate::{
     context::Context,
     install::Installed,
     ledger::Ledgers,
-    wire::Message,
+    wire::{Digest, Message},
 };
 
 pub(crate) struct Gossip {
@@ -77,6 +77,11 @@ impl Gossip {
     /// Whether some neighbour may hold a record that we lack. This rests on claims, so never wait on it for long.
     pub fn in_doubt(&self, cx: &Context, interfaces: &Interfaces) -> bool {
         self.exchanges.iter().any(Exchange::is_fetching) || self.doubt.any_differs_lately(cx, interfaces)
+    }
+
+    /// What those neighbours claim, so that a new doubt can be told from an old one.
+    pub fn claims(&self, cx: &Context, interfaces: &Interfaces) -> Vec<Digest> {
+        self.doubt.claims(cx.now, interfaces)
     }
 
     /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed, such as that of `next`.

@@ -6,7 +6,10 @@ use driftnet_base::Time;
 use driftnet_release::{MaySwitch, Version, journal::Deed};
 
 use super::Track;
-use crate::{install::Stop, ledger::Ledger};
+use crate::{
+    install::{Has, Stop},
+    ledger::Ledger,
+};
 
 /// What a track's detector is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,14 +34,18 @@ impl Track {
         }
     }
 
-    /// What the detector has confirmed, unless it has stopped giving scores.
+    pub fn has(&self, now: Time) -> Has<'_> {
+        self.activator.has(now)
+    }
+
+    /// What the detector surely has, from the end of the change that brought it.
     pub fn running(&self, now: Time) -> Option<Version> {
-        self.activator.running().filter(|_| !self.activator.is_silent(now)).map(|release| release.version)
+        self.activator.running().and(self.has(now).surely()).map(|release| release.version)
     }
 
     /// The same for the journal, which does not wait for the end of the change.
     pub fn confirmed(&self, now: Time) -> Option<Deed> {
-        let release = self.activator.confirmed().filter(|_| !self.activator.is_silent(now))?;
+        let release = self.has(now).surely()?;
         let (version, digest) = (release.version, release.model.index);
         Some(if self.lacks_activate() {
             Deed::Linked { version, digest }

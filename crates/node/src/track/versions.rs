@@ -101,7 +101,8 @@ impl Track {
             if gossip.awake() {
                 activator.wake(cx.now, gossip.is_sure(cx, installed));
             }
-            activator.poll(cx.now, out, ledger, installed, Outlook { next, in_doubt, is_behind });
+            let claims = &if in_doubt { gossip.claims(cx, interfaces) } else { Vec::new() };
+            activator.poll(cx.now, out, ledger, installed, Outlook { next, in_doubt, claims, is_behind });
             goals
         };
         let mut plan = builder.plan(out, installed, &inputs, goals);

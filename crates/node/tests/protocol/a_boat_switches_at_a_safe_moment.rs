@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use driftnet_node::{Activity, Answer, Hook};
-use driftnet_release::{BitSet, Epoch, MaySwitch, Stage, TrackName, Version};
+use driftnet_node::{
+    Activity, Answer, Has, Hook,
+    wire::{Body, Digest, Message},
+};
+use driftnet_release::{BitSet, BoatId, Epoch, MaySwitch, Part, Stage, TrackName, Version};
 
 use crate::{
     aboard::{Aboard, obeys},
@@ -116,14 +119,96 @@ fn a_rollback_interrupts_the_asking_and_its_revert_does_not_ask() {
     }
 }
 
+fn loads_only_the_new(hook: Hook, version: u32) -> Option<Answer> {
+    Some(Answer::of(hook != Hook::MaySwitch && (!hook.loads() || version == 3)))
+}
+
 #[test]
-fn a_boat_with_no_model_running_does_not_ask() {
-    let mut boat = waiting().restart();
+fn a_detector_that_fails_to_reload_may_still_be_at_work() {
+    for is_restarted in [true, false] {
+        let mut boat = waiting();
+        if is_restarted {
+            boat = boat.restart();
+        } else {
+            boat.bench.node.doubt_detector(TrackName::DEFAULT);
+        }
+        boat.pass(300, loads_only_the_new);
+        assert!(boat.has == Some(2) && state(&boat).is_waiting(), "{:?}", boat.loads());
+        boat.pass(10, |hook, version| {
+            obeys(hook, version).filter(|_| !hook.loads()).or(loads_only_the_new(hook, version))
+        });
+        assert_eq!(boat.has, Some(3));
+    }
+}
+
+#[test]
+fn a_boat_whose_detector_is_stopped_does_not_ask() {
+    // Until `current` is gone and `stop` has run again, the detector may restart on the rolled-back version.
+    for (stopped_for, is_sure) in [(0, false), (60, true)] {
+        let mut boat = Aboard::on(2);
+        boat.bench.set_may_switch();
+        boat = boat.restart();
+        boat.pass(30, asking(NO));
+        boat.ruin(1);
+        boat.roll_back(2);
+        boat.pass_until(asking(NO), |boat| boat.has.is_none());
+        boat.pass(stopped_for, asking(NO));
+        assert_eq!(boat.bench.node.detector_has(TrackName::DEFAULT) == Has::Nothing, is_sure);
+        boat.deliver(3);
+        boat.pass_until(asking(NO), |boat| boat.says() == Some(3));
+        assert_eq!(count(&boat, Hook::MaySwitch), 0);
+    }
+}
+
+#[test]
+fn nor_does_one_that_can_be_rid_of_a_rolled_back_model_in_no_other_way() {
+    let mut boat = waiting();
+    boat.roll_back(2);
     boat.calls.clear();
-    let loads_only_the_new =
-        |hook: Hook, version| Some(Answer::of(hook != Hook::MaySwitch && (!hook.loads() || version == 3)));
-    boat.pass_until(loads_only_the_new, |boat| boat.says() == Some(3));
+    let detector = |hook, version| if hook == Hook::Stop { NO } else { loads_only_the_new(hook, version) };
+    boat.pass_until(detector, |boat| boat.says() == Some(3));
     assert_eq!(count(&boat, Hook::MaySwitch), 0);
+}
+
+#[test]
+fn a_return_to_the_held_version_does_not_ask() {
+    let mut boat = waiting();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
+    boat.ruin(2);
+    boat.pass_until(asking(NO), |boat| boat.says() == Some(1));
+    boat.pass(30, asking(NO));
+    for _ in 0..60 {
+        [Part::Delta, Part::Model].into_iter().for_each(|part| boat.bench.hear_part(&boat.version(2), part));
+        boat.pass(2, asking(NO));
+    }
+    assert_eq!(boat.has, Some(2));
+}
+
+#[test]
+fn the_reported_wait_ends_at_the_yes() {
+    let mut boat = waiting();
+    let is_slow_to_load = |hook: Hook, version| obeys(hook, version).filter(|_| !hook.loads());
+    boat.pass_until(is_slow_to_load, |boat| boat.is_calling(Hook::Activate, 3));
+    assert_eq!(state(&boat), MaySwitch::Idle);
+}
+
+#[test]
+fn only_a_new_claim_of_more_records_delays_the_next_asking() {
+    let mut boat = waiting();
+    let mut askings_beside = |claim: u64, seconds| {
+        boat.calls.clear();
+        for _ in 0..seconds {
+            let hello = Message::Hello(Digest(claim));
+            boat.bench.receive(BoatId(2), Body::Messages(vec![hello]));
+            boat.pass(1, asking(NO));
+        }
+        count(&boat, Hook::MaySwitch)
+    };
+    for claim in [1, 2] {
+        assert!(askings_beside(claim, 18) <= 1);
+        askings_beside(claim, 6);
+        assert!(askings_beside(claim, 60) >= 20);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use crate::aboard::{Aboard, obeys};
 use crate::bench::{Bench, FLEET, publish};
+use crate::no_replay_renews_a_hold::{hear, list};
 use driftnet_node::{Answer, CrewsHold, Hook};
 use driftnet_release::{BoatId, Part, TrackName, Version};
 use driftnet_store::{CURRENT, Kept, Lane, Remembered, chunk_file};
@@ -70,6 +71,21 @@ fn but_not_once_a_swap_has_failed_and_the_detector_has_kept_its_version() {
     assert_eq!(bench.node.hold(bench.now, TrackName::DEFAULT, MINUTE), Ok(()));
     bench.pass(59);
     assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn shores_hold_stops_a_check_though_it_cannot_yet_be_confirmed() {
+    let mut boat = Aboard::on(1);
+    let refuses =
+        |hook: Hook, version| (hook != Hook::Check || version == 2).then_some(Answer::of(!hook.loads()));
+    boat.deliver(2);
+    boat.pass_until(refuses, |boat| boat.loads() == [2, 1]);
+    boat.versions.push(publish(3, &FLEET.factory));
+    boat.deliver(3);
+    boat.pass_until(refuses, |boat| boat.is_calling(Hook::Check, 3));
+    hear(&mut boat.bench, &list(1000, Some((1000, 3600))));
+    boat.pass(300, obeys);
+    assert!(boat.says() == Some(1) && !boat.loads().contains(&3), "{:?}", boat.calls);
 }
 
 fn hold(boat: &mut Aboard, length: Duration) {

@@ -2,6 +2,7 @@
 
 mod copies;
 mod gate;
+mod knowledge;
 mod tampering;
 
 use std::{
@@ -88,6 +89,7 @@ pub(super) struct Boat {
     corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
     pub stand_in: StandIn,
+    knowledge: knowledge::Knowledge,
     daemon: Option<Box<Daemon>>,
     suspicions: Vec<Suspicion>,
     attacker: Option<Box<Attacker>>,
@@ -135,6 +137,7 @@ impl Boat {
             stand_in: StandIn::default(),
             snapshot: None,
             corruption_due: Vec::new(),
+            knowledge: Default::default(),
             daemon: None,
             suspicions: scenario.tracks().map(Suspicion::new).collect(),
             attacker: None,
@@ -405,18 +408,12 @@ impl Boat {
         }
     }
 
-    /// Working out a status takes long, so this is only for a boat whose detector has been made to misbehave.
-    fn doubt_status(&mut self, track: TrackName, daemon: &Daemon) {
-        let said = self.stand_in.misbehaviour.and_then(|_| daemon.node.status_of(track).running);
-        let wrong = said.filter(|said| Some(&said.0) != self.stand_in.has.get(&track));
-        self.note(wrong.map(|said| Happening::FalseStatus { version: said.0 }.on(track)));
-    }
-
     /// Does what the node asks for, and sets its timer.
     fn react(&mut self, daemon: &mut Daemon, world: &World) {
         self.errands.submit(self.time(), &mut daemon.node);
         self.suspicions.iter_mut().for_each(|it| it.follow(self.now, &mut daemon.node));
         self.take_outputs(daemon, world);
+        self.doubt_knowledge(daemon);
         let can_write = |place| if place == Place::Data { &self.disk } else { &self.second }.takes_writes();
         self.shelves.serve(&mut daemon.node, can_write);
         while let Some(output) = daemon.node.poll_backhaul() {

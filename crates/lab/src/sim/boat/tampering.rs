@@ -21,6 +21,7 @@ impl Boat {
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
         if tamper.replaces_data() || matches!(tamper, Tamper::Corrupt(Rot::Records, _)) {
             self.inspector.forget();
+            self.knowledge.may_have_forgotten = true;
         }
         if matches!(tamper, Tamper::CutPower | Tamper::Strike(Mishap::Wipe | Mishap::Restore, None)) {
             self.suspicions.iter_mut().for_each(Suspicion::remove);

@@ -60,6 +60,12 @@ impl Change {
             is_offered: false,
         }
     }
+
+    /// Whether the version is only being verified, checked or asked about, so that giving up costs nothing.
+    pub fn is_early(&self) -> bool {
+        self.swapped.is_none()
+            && (self.step.verifies() || matches!(self.step, Step::Check | Step::Ask { .. }))
+    }
 }
 
 pub(super) fn verification(release: &Release) -> Job {
@@ -183,10 +189,19 @@ impl Activator {
         let is_in_the_way = if is_loading {
             self.ending.is_some() || self.is_out_of_time(now, ledger, installed)
         } else {
-            change.delays_a_reload || !self.may_move_forward(now, ledger, installed)
+            change.delays_a_reload
+                || !self.may_move_forward(now, ledger, installed)
+                || change.is_early() && self.is_barred(now, installed, &change.release)
         };
         // A rotation of keys can void a stage.
         change.forward && (is_in_the_way || !installed.may_move_to(ledger, &change.release, self.boat))
+    }
+
+    /// Whether an order keeps the boat from moving forward to this version. A hold lets it return to the version that
+    /// it is held on, and to one that it has fallen past in a revert.
+    fn is_barred(&self, now: Time, installed: &Installed, release: &Release) -> bool {
+        let is_owed = installed.has_loaded(release) && (self.owes_a_try || self.stop().is_some());
+        self.is_held_from(now, installed, release) && !is_owed
     }
 
     pub fn add_to_detector(&mut self, release: &Release) {
@@ -287,7 +302,7 @@ impl Activator {
             _ => {
                 let step = match change.swapped {
                     Some(swapped) => Step::Activate { swapped },
-                    None if change.forward => self.step_before_swap(ledger, release),
+                    None if change.forward => self.step_before_swap(now, ledger, installed, release),
                     None => Step::Swap,
                 };
                 self.begin_step(now, out, Change { verified_at: now, ..change }, step)

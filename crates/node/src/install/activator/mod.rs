@@ -46,7 +46,7 @@ use super::{
     streak::Streak,
     timers::{BUILD_IS_FRESH, UNLINK_RETRY},
 };
-use crate::{ledger::Ledger, output::Outputs};
+use crate::{ledger::Ledger, output::Outputs, wire::Digest};
 
 pub(crate) struct Activator {
     boat: BoatId,
@@ -94,6 +94,8 @@ pub(crate) struct Outlook<'a> {
     pub next: Option<&'a Release>,
     /// A neighbour may hold a record that this boat lacks, such as the rollback of `next`.
     pub in_doubt: bool,
+    /// What the neighbours claim to hold, where that is more than this boat has.
+    pub claims: &'a [Digest],
     /// New rollbacks have just arrived, so more may be missing.
     pub is_behind: bool,
 }
@@ -169,8 +171,7 @@ impl Activator {
             return Err(version);
         }
         if let Some(change) = self.change.as_ref().filter(|change| change.forward) {
-            let is_early = change.step.verifies() || matches!(change.step, Step::Check | Step::Ask { .. });
-            if change.swapped.is_some() || !is_early {
+            if !change.is_early() {
                 return Err(change.release.version);
             }
             self.abandon(out, installed);
@@ -198,9 +199,9 @@ impl Activator {
         out: &mut Outputs,
         ledger: &Ledger,
         installed: &mut Installed,
-        Outlook { next, in_doubt, is_behind }: Outlook,
+        Outlook { next, in_doubt, claims, is_behind }: Outlook,
     ) {
-        self.waits.in_doubt = in_doubt;
+        self.waits.note_doubt(in_doubt, claims);
         // A boat with no model waits for missing rollbacks no longer than for a mere claim of some.
         self.waits.is_behind = is_behind && self.stop().is_none();
         self.verify_again_if_due(now, out);
@@ -271,11 +272,15 @@ impl Activator {
             may_move_forward: self.may_move_forward(now, ledger, installed),
             staged,
             is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
-            is_held: !self.held_for(now).is_zero() && !staged.is_some_and(|it| installed.is_held_on(it)),
+            is_held: staged.is_some_and(|it| self.is_held_from(now, installed, it)),
             passed_over: installed.passed_over(ledger, self.boat),
             owes_a_try: self.owes_a_try,
             is_stopped: self.stop().is_some(),
         }
+    }
+
+    fn is_held_from(&self, now: Time, installed: &Installed, release: &Release) -> bool {
+        !self.held_for(now).is_zero() && !installed.is_held_on(release)
     }
 
     /// A revert waits for a repair only as long as an older fallback can spare, and not for the factory version, which is

@@ -9,7 +9,8 @@
 //! - The last thing before a swap is a yes, and the last thing before that is a verification.
 //! - A yes that has grown old by the time that the offer is saved is asked for once more.
 //! - Waiting costs no reads, writes or samples, and a `check` that has passed is not run again.
-//! - A boat that is known to run no model does not ask, and neither does one that a waiver names.
+//! - A boat does not ask if its detector [surely has no model](crate::install::Has::is_no_model), or a waiver names it.
+//!   Nor does it ask before it replaces a forbidden model, or returns to the version that a hold keeps it on.
 //! - An answer says nothing of the version.
 
 use std::time::Duration;
@@ -40,11 +41,13 @@ struct Wait {
     inherited: Duration,
     ask_at: Time,
     failing_since: Option<Time>,
+    /// The last answer was a yes. The boat may not live to say more, so it tells of no wait unless a no follows.
+    has_yes: bool,
 }
 
 impl Wait {
     fn new(now: Time, version: Version, inherited: Duration) -> Self {
-        Self { version, since: now, inherited, ask_at: now, failing_since: None }
+        Self { version, since: now, inherited, ask_at: now, failing_since: None, has_yes: false }
     }
 
     fn length(&self, now: Time) -> Duration {
@@ -55,6 +58,10 @@ impl Wait {
 impl Moment {
     pub fn has_checked(&self, release: &Release) -> bool {
         self.checked == Some(release.id())
+    }
+
+    fn unanswered(&self) -> Option<&Wait> {
+        self.wait.as_ref().filter(|wait| !wait.has_yes)
     }
 
     /// Something other than the command now keeps the boat from switching.
@@ -77,12 +84,12 @@ impl Activator {
 
     /// The version whose switch is being put off, and for how long it has been.
     pub fn put_off_switch(&self, now: Time) -> Option<(Version, Duration)> {
-        self.moment.wait.as_ref().map(|wait| (wait.version, wait.length(now)))
+        self.moment.unanswered().map(|wait| (wait.version, wait.length(now)))
     }
 
     /// What to report. A boat on hold does not ask, and its hold says why it waits.
     pub fn may_switch(&self, now: Time) -> MaySwitch {
-        match self.moment.wait.as_ref().filter(|_| self.held_for(now).is_zero()) {
+        match self.moment.unanswered().filter(|_| self.held_for(now).is_zero()) {
             Some(wait) => MaySwitch::NotNow {
                 waited_s: wait.length(now).as_secs().try_into().unwrap_or(u32::MAX),
                 is_failing: wait.failing_since.is_some_and(|since| wait.ask_at - since >= ASKING_FAILS_AFTER),
@@ -92,13 +99,11 @@ impl Activator {
         }
     }
 
-    fn must_ask(&self, ledger: &Ledger, release: &Release) -> bool {
-        // An `activate` that could not be run has left the detector as it was.
-        let may_run_on =
-            |it: &&Release| self.refuses.is_none() && self.stop().is_none() && !ledger.is_rolled_back(it);
-        let running = self.running().or(self.chosen.as_ref().filter(may_run_on));
+    fn must_ask(&self, now: Time, ledger: &Ledger, installed: &Installed, release: &Release) -> bool {
         self.moment.has_command
-            && running.is_some_and(|it| it.model != Release::blank().model)
+            && !self.has(now).is_no_model()
+            && !self.detector.needs_replacing()
+            && !installed.is_held_on(release)
             && !ledger.waives(release, self.boat)
     }
 
@@ -111,7 +116,7 @@ impl Activator {
         installed: &Installed,
         target: &Release,
     ) -> bool {
-        if !self.must_ask(ledger, target) {
+        if !self.must_ask(now, ledger, installed, target) {
             self.moment.end_wait();
         }
         let Some(wait) = self.moment.wait.as_ref().filter(|_| self.moment.has_checked(target)) else {
@@ -127,8 +132,14 @@ impl Activator {
     }
 
     /// The step after the last verification of a move forward.
-    pub(super) fn step_before_swap(&mut self, ledger: &Ledger, release: &Release) -> Step {
-        self.moment.checked = self.must_ask(ledger, release).then(|| release.id());
+    pub(super) fn step_before_swap(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        installed: &Installed,
+        release: &Release,
+    ) -> Step {
+        self.moment.checked = self.must_ask(now, ledger, installed, release).then(|| release.id());
         self.moment.checked.map_or(Step::Offer, |_| Step::Ask { is_verified: true })
     }
 
@@ -144,7 +155,7 @@ impl Activator {
             self.take_back_try(out, installed, &change);
             return self.wait_for_a_moment(now, out, change.release.version, answer == Answer::DidNotRun);
         }
-        self.moment.wait.iter_mut().for_each(|wait| wait.failing_since = None);
+        self.moment.wait.iter_mut().for_each(|wait| (wait.failing_since, wait.has_yes) = (None, true));
         if change.step == (Step::Ask { is_verified: false }) {
             installed.begin_try(out, &change.release);
             self.begin_step(now, out, change, Step::Verify);
@@ -174,8 +185,7 @@ impl Activator {
         });
         let ask_at = now + if has_failed { ASK_AGAIN_AFTER_FAILURE } else { ASK_AGAIN };
         let failing_since = has_failed.then(|| wait.failing_since.unwrap_or(now));
-        self.moment.wait = Some(Wait { ask_at, failing_since, ..wait });
-        // The wait may last for days, in which the boat can meet a station that knows of a rollback.
-        self.waits.ready_since = None;
+        self.moment.wait = Some(Wait { ask_at, failing_since, has_yes: false, ..wait });
+        self.waits.note_no();
     }
 }

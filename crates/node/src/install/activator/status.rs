@@ -6,12 +6,21 @@ use driftnet_base::Time;
 use driftnet_release::Release;
 
 use super::{Activator, Installed, Step, Stop};
-use crate::ledger::Ledger;
+use crate::{install::Has, ledger::Ledger};
 
 const LASTING_FAILURES: u32 = 5;
 
 impl Activator {
-    /// What the detector has confirmed, from the end of the change that brought it.
+    /// A detector that has given no score for a while may well be off, or have restarted.
+    pub fn has(&self, now: Time) -> Has<'_> {
+        match self.detector.has() {
+            has @ Has::Surely(_) if self.is_silent(now) && !has.is_no_model() => self.detector.unsure(),
+            has => has,
+        }
+    }
+
+    /// What the detector has confirmed, from the end of the change that brought it. A silence does not end this, since it
+    /// counts against that version.
     pub fn running(&self) -> Option<&Release> {
         self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
     }

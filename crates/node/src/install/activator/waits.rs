@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use driftnet_base::Time;
 
-use crate::install::timers::{CHANGE_RETRY, CLAIM_TIMEOUT, CRASH_LOOP_DELAY, REPAIR_TIMEOUT};
+use crate::{
+    install::timers::{CHANGE_RETRY, CLAIM_TIMEOUT, CRASH_LOOP_DELAY, REPAIR_TIMEOUT},
+    wire::Digest,
+};
 
 /// A version that was being loaded when this many runs of the daemon ended may be what ends them, and is put off.
 /// The version is never given up, because the cause may as well be a bad battery.
@@ -25,7 +28,10 @@ pub(super) struct Waits {
     /// Since when the version to fall back to has been awaiting its repair.
     pub repair_since: Option<Time>,
     /// Whether a neighbour claims to hold a record that this boat lacks.
-    pub in_doubt: bool,
+    in_doubt: bool,
+    claims: Vec<Digest>,
+    /// Those two as they were when `may_switch` last said no, until the wait for claimed records has begun again.
+    outlasted: Option<(bool, Vec<Digest>)>,
     /// Whether new rollbacks have just arrived, so that more may be missing.
     pub is_behind: bool,
     /// What the move forward that is under way has left of its wait for claimed records.
@@ -41,6 +47,24 @@ pub(super) struct Waits {
 impl Waits {
     pub fn is_repair_overdue(&self, now: Time) -> bool {
         self.repair_since.is_some_and(|since| now - since >= REPAIR_TIMEOUT)
+    }
+
+    /// A boat may wait for a safe moment for days, in which it can meet a station that knows of a rollback. So a new doubt
+    /// begins the wait for claimed records again, though only once between two askings. One that has been waited out does not.
+    pub fn note_doubt(&mut self, in_doubt: bool, claims: &[Digest]) {
+        self.in_doubt = in_doubt;
+        claims.clone_into(&mut self.claims);
+        let is_new = |(was_in_doubt, known): &mut (bool, Vec<Digest>)| {
+            in_doubt && (!*was_in_doubt || claims.iter().any(|claim| !known.contains(claim)))
+        };
+        if self.outlasted.take_if(is_new).is_some() {
+            (self.ready_since, self.doubt_left, self.doubt_ends) = (None, CLAIM_TIMEOUT, None);
+        }
+    }
+
+    /// `may_switch` has not said yes.
+    pub fn note_no(&mut self) {
+        self.outlasted = Some((self.in_doubt, self.claims.clone()));
     }
 
     /// Counts a failure, and returns when to try again.
