@@ -16,6 +16,6 @@ So these stories show a small cost and no gain.
 
 **Test.** `a_stage_of_five_passes_only_once_five_boats_have_run_the_release`, in `parts`, which was an expected failure.
 
-**What is left.** Four of five still pass if shore cannot draw, as under a gate, or if the soak ends before the two minutes that
-show a silence. Until then a dead canary looks like a captured one that keeps quiet, so to wait for it would let one boat hold
-up every small stage. `a_gated_stage_of_five_is_not_healthy_with_a_dead_canary` is expected to fail.
+**What was left.** Four of five still passed if shore could not draw, as under a gate, or if the soak ended before the two minutes that
+show a silence. Such a stage now [waits and alerts](30.5-a-stage-passes-on-one-boat.md), and
+`a_gated_stage_of_five_is_not_healthy_with_a_dead_canary` is a plain test.

@@ -13,6 +13,6 @@ only once the witness knows the stage that included the boat.
 
 **Cost.** None.
 
-**What is left.** If the newer release stages the same boats, the evidence still ends, because a report cannot say since
-which release a mate is silent. `nor_does_one_on_the_same_boats` is expected to fail. Silence with no witnesses still
-recalls nothing.
+**What was left.** If the newer release staged the same boats, the evidence still ended, because a report cannot say since which
+release a mate is silent. Neighbours now [say which version it had](../820-staged-is-not-loaded.md), and `nor_does_one_on_the_same_boats`
+is a plain test. Silence with no witnesses still recalls nothing.

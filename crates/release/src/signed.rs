@@ -84,6 +84,7 @@ pub(crate) mod kind {
     pub const CROSSING: u8 = 71;
     pub const SPLIT_REPORT: u8 = 72;
     pub const AIR_ORDER: u8 = 80;
+    pub const LAST_WORDS: u8 = 110;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

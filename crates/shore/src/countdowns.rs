@@ -78,6 +78,13 @@ impl Countdowns {
         self.running = waits.into_iter().map(count).collect();
     }
 
+    /// Takes the time since then off a wait that was not to run meanwhile.
+    pub fn stand_still(&mut self, now: Time, wait: Wait, since: Time) {
+        if let Some(Count(_, at)) = self.running.get_mut(&wait) {
+            *at = now.min(*at + (now - since));
+        }
+    }
+
     /// Catches up with another shore, which may have run while this one was down.
     pub fn merge(&mut self, now: Time, theirs: Counts) {
         for (wait, spent_s) in theirs.0 {

@@ -3,8 +3,8 @@
 use driftnet_base::{BoatId, BoatMap, Position};
 
 use crate::{
-    Clock, Measurements, Plan, Prelude, Shortfall, Stage, Toss,
-    constants::{FRESH_S, LOST_AFTER_S},
+    Clock, LastWord, Measurements, Plan, Prelude, Shortfall, Stage, Toss,
+    constants::FRESH_S,
     measurements::Tag,
     plan::{in_order, newest_planned},
     prelude,
@@ -19,13 +19,16 @@ pub struct Case<'a> {
     pub in_transit_until: Clock,
     /// When the operator last had deliveries paused. A boat that lacks the release is not late until long after that.
     pub paused_until: Clock,
-    /// Every stage of the release, in any order.
+    /// The number of the release, and every stage of it, in any order.
+    pub version: u64,
     pub stages: &'a [Stage<'a>],
     /// The stages of newer releases: of the live ones, and of those that are rolled back.
     pub newer: &'a [Stage<'a>],
     pub newer_rolled_back: &'a [Stage<'a>],
-    /// The boats whose reports show that they have had no newer release to load, since it is still on its way.
-    pub still_fetching: &'a [BoatId],
+    /// The boats whose reports show what keeps them from any newer release: its delivery, their turn, a hold or a wait.
+    pub staying: &'a [BoatId],
+    /// What each boat says of the mates that its report names as lost.
+    pub last_words: &'a [(BoatId, LastWord)],
     /// The boats that are still held back from the release that the fleet ran before this one.
     pub held_before: &'a [BoatId],
     /// Every enrolled boat, in any order.
@@ -62,7 +65,7 @@ pub enum Runs {
     Rejected,
     /// The boat is trying its previous version, and has no result yet.
     Testing,
-    /// The boat is on `hold`. It raises no alert, and leaves every count.
+    /// The boat is on `hold`. It is no evidence, and is replaced if its stage cannot do without it.
     Held,
     /// The boat waits for a safe moment to switch. It is no evidence either way, and its stage waits for it.
     Waiting,
@@ -180,24 +183,6 @@ impl<'a> Scene<'a> {
         self.age_s(boat).min(self.case.now.since(self.case.listening_since))
     }
 
-    /// How many of these boats have signed that their radios lost the boat, after its own last report.
-    /// A report that merely fails to arrive proves nothing, since a relay can drop what it likes.
-    pub fn witnesses(&self, boat: &Boat, mates: &[&Boat<'a>]) -> usize {
-        if self.unheard_s(boat) < LOST_AFTER_S {
-            return 0;
-        }
-        let last_word = boat.measurements.map_or(Clock(0), |it| it.until);
-        let heard = mates.iter().filter_map(|mate| self.fresh(mate));
-        // Until a mate hears that this release has staged the boat, it may name it for a silence that began earlier.
-        let staged = self.stages.iter().position(|stage| stage.includes(boat.id)).unwrap_or(0);
-        let knows_the_stage = |mate: &&Measurements| {
-            (staged..self.stages.len()).any(|stage| mate.since(self.tag(stage)).is_some())
-        };
-        let have_lost_it = heard.filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id));
-        let witnesses = have_lost_it.filter(knows_the_stage).count();
-        if witnesses > 0 && self.may_have_moved_on(boat) { 0 } else { witnesses }
-    }
-
     /// Whether a boat that runs a newer version may have soaked this one well. It has not if it left too soon, or if its
     /// next baseline says that it skipped this version or fell on it.
     pub fn left_after_a_good_soak(&self, boat: &Boat) -> bool {
@@ -208,16 +193,9 @@ impl<'a> Scene<'a> {
         stayed_s >= self.plan.soak_s && !baseline.is_some_and(|it| it.is_of_another_version())
     }
 
-    /// Whether the boat may have loaded a newer release since its last report. A boat drops a release's baselines when it
-    /// hears of the rollback.
-    fn may_have_moved_on(&self, boat: &Boat) -> bool {
-        let has_outlived = |stage: &Stage| {
-            let signed_at = stage.plan.signed_at;
-            boat.measurements.is_some_and(|it| {
-                it.until.since(signed_at) > FRESH_S && it.since(Tag::of_stage(signed_at)).is_none()
-            })
-        };
-        self.case.newer.iter().any(|stage| stage.includes(boat.id))
-            || self.case.newer_rolled_back.iter().any(|stage| stage.includes(boat.id) && !has_outlived(stage))
+    /// How many enrolled boats the newest planned stage was meant to have.
+    pub fn meant(&self) -> usize {
+        let planned = &self.stages[..=self.planned];
+        self.case.boats.iter().filter(|boat| planned.iter().any(|stage| stage.includes(boat.id))).count()
     }
 }

@@ -155,6 +155,8 @@ pub const WATCHED_TOSSES: usize = 32;
 pub const WATCHED_STAGE: usize = 64;
 /// A stage in doubt grows by at most this many boats at once, and twice as many in all. From an earlier study.
 pub const MOST_ADDED: usize = 16;
+/// At most this many boats are drawn in the place of canaries that are on hold.
+pub const MOST_REPLACED: usize = 2 * MOST_ADDED;
 /// Each extra draw costs about three minutes, so a stage has no more than this many. A guess.
 pub const MOST_EXTRA_DRAWS: usize = 3;
 /// Shore asks this many boats at most, whose reports take about 1 kB a second.
@@ -191,6 +193,10 @@ pub const LAGGING_S: u32 = 30;
 pub const LOST_AFTER_S: u32 = 120;
 /// A group mate was still there when a release came, if it was heard this shortly before: two of the slowest hellos.
 pub const STILL_THERE_S: u32 = 60;
+/// A boat repeats what it has in hand with each hello. One that was heard for this long without that has stopped saying it.
+pub const WORD_LASTS_S: u32 = 3 * STILL_THERE_S;
+/// Two boats' estimates of shore's clock differ by less than this, since a list takes some seconds to spread.
+pub const CLOCKS_DIFFER_S: u32 = 15;
 /// A boat is away once it has missed two heartbeats, which come about every ten minutes.
 pub const AWAY_AFTER_S: u32 = 1500;
 /// Shore begins to alert for unheard boats this early, so that the operator has been told by the time that they are away.

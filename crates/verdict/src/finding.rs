@@ -111,6 +111,10 @@ pub enum Reason {
     Inconclusive,
     /// The stage cannot pass without boats that wait for a safe moment to switch.
     Moment,
+    /// Too many of the stage's boats are on hold for the rest to speak for it.
+    Held,
+    /// These boats of a small stage fell silent as they checked or loaded the release.
+    Died(Vec<BoatId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +126,8 @@ pub enum Alert {
     Fallen(Vec<BoatId>),
     /// These staged boats have long been unheard, while others get through.
     Unheard(Vec<BoatId>),
+    /// These staged boats have fallen silent, and nobody can say that they had tried the release.
+    Strayed(Vec<BoatId>),
     /// The boats that have switched leave a doubt, and all that could settle it wait for a safe moment.
     NoneCanSwitch,
 }

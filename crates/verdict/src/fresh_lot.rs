@@ -123,7 +123,7 @@ impl Standings<'_> {
     }
 
     /// Whether the boat's last report has a value that was measured on the release.
-    fn outlived_the_load(&self, staged: &Staged) -> bool {
+    pub fn outlived_the_load(&self, staged: &Staged) -> bool {
         let heard = staged.boat.measurements.filter(|_| staged.boat.runs == Runs::This);
         heard.is_some_and(|it| self.scene.plan.metrics.iter().any(|metric| it.measures(&metric.name)))
     }

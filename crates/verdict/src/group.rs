@@ -38,6 +38,8 @@ struct Member<'a> {
     word: Word<'a>,
     /// Whether any group mate, in any report that shore holds, says that it has lost this boat.
     is_missed: bool,
+    /// Whether the toss's own stage includes it, if only for a later turn.
+    is_staged: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,17 +80,22 @@ impl<'a> Group<'a> {
             |boat: &&Boat| date(boat).zip(drawn_at).is_none_or(|(own, drawn)| own.abs_diff(drawn) <= 1);
         let boats: SmallVec<[_; 8]> = boats.filter(is_in_step).collect();
         let drawn = *boats.first().filter(|first| first.id == toss.drawn && boats.len() > 1)?;
+        let is_held = stage.plan.lots.holds_back(toss);
         let member = |&boat: &&'a Boat<'a>| {
             let is_missed =
                 boats.iter().filter_map(|mate| mate.measurements).any(|it| it.lost.contains(&boat.id));
             let heard_mates =
                 || boats.iter().filter(|mate| mate.id != boat.id && scene.fresh(mate).is_some()).count();
             let is_silent = is_missed && scene.witnesses(boat, &boats) >= heard_mates().clamp(1, WITNESSES);
-            let word =
-                if is_silent { Word::Silent } else { scene.fresh(boat).map_or(Word::Missing, Word::Heard) };
-            Member { boat, word, is_missed }
+            let is_staged = stage.includes(boat.id);
+            let is_accused = is_staged && (boat.id == toss.drawn) != is_held;
+            let counts = || if is_accused { scene.answers_for(boat) } else { !scene.may_have_moved_on(boat) };
+            let word = match is_silent && counts() {
+                true => Word::Silent,
+                false => scene.fresh(boat).map_or(Word::Missing, Word::Heard),
+            };
+            Member { boat, word, is_missed, is_staged }
         };
-        let is_held = stage.plan.lots.holds_back(toss);
         let ran_s = drawn.measurements.filter(|_| drawn.runs == Runs::This && !is_held).map(|it| it.ran_s);
         let prelude = scene.shared_prelude(drawn.id, boats[1..].iter().copied()).filter(|_| !is_held);
         let mut group = Self {
@@ -183,11 +190,23 @@ impl<'a> Group<'a> {
             earliest = earliest.max(self.members[0].heard()?.settled_at(self.settle_s));
             followed = (probe.is_long() && !self.is_held).then(|| self.followed_at()).flatten();
         }
+        if probe.subject == Subject::Fault(Fault::Recent) && !self.is_held {
+            earliest = earliest.max(self.exposed_at(self.members[0].heard()?)?);
+        }
         let until = |end: i64| {
             let start = earliest.max(end - i64::from(probe.slots) * slot_s);
             (end - start >= slot_s).then_some(start..end)
         };
         followed.filter(|&at| at < self.end).and_then(until).or_else(|| until(self.end))
+    }
+
+    /// From when the drawn boat's faults can be the release's, if they can yet. Its crashes as it tried the release came
+    /// before the switch.
+    fn exposed_at(&self, heard: &Measurements) -> Option<i64> {
+        match heard.since(self.stage) {
+            Some(since) if since.crashes > 0 && !since.had_faults => Some(i64::MIN),
+            _ => (self.drawn().runs == Runs::This).then(|| heard.switched_at()),
+        }
     }
 
     /// When half the controls had switched, if they have.
@@ -230,6 +249,8 @@ impl<'a> Group<'a> {
             Subject::Fault(Fault::Recent) if index > 0 && !self.is_held => {
                 !self.members[0].heard().is_some_and(|drawn| heard.sat_out_a_fault_of(drawn, &span))
             }
+            // A control that waits for its own turn counts no crash meanwhile, and would look sounder than it is.
+            Subject::Fault(Fault::Crashes) => index == 0 || self.is_held || !self.members[index].is_staged,
             Subject::Fault(_) => true,
         };
         let since = if subject.fault().is_some() { self.stage } else { self.baselines };

@@ -2,12 +2,13 @@
 //!
 //! A boat is well if it has soaked the release, and shows every watched metric within a drop of its baseline, allowing
 //! for what its neighbours lost. A stage is healthy if:
-//! - nearly all its boats that are in contact are well, and most of them in any case;
+//! - nearly all its boats that are in contact are well, and in any case most of those that it was meant to have;
 //! - hardly more of its boats have fallen than of the others;
-//! - each of its pinned boats has tried the release.
+//! - each of its pinned boats has tried the release;
+//! - it is large, or none of its boats has died as it loaded the release.
 //!
-//! A boat that shows nothing is not well. A boat on `hold` leaves the count, but is awaited if it is pinned. A boat
-//! that waits for a safe moment stays in the count.
+//! A boat that shows nothing is not well. A boat on `hold` is not among those in contact, but is awaited if it is pinned.
+//! A boat that waits for a safe moment stays in every count.
 
 use std::{cell::OnceCell, ops::Range};
 
@@ -16,8 +17,9 @@ use driftnet_base::BoatId;
 use crate::{
     Boat, Fault, Measurements, Metric, Reason, Runs, Shortfall,
     constants::{
-        AWAY_AFTER_S, BOOT_S, FALLEN_ONE_IN, FEWEST_ACCUSING, MOST_ASKED_OTHERS, NEARLY_ALL,
-        ONE_MAY_FALL_AMONG, SLOTS, STAY_SLOTS, WINDOW_SLOTS, WITNESSES,
+        ASK_AFTER_S, AWAY_AFTER_S, BEAT_SLOTS, BOOT_S, FALLEN_ONE_IN, FEWEST_ACCUSING, LOST_AFTER_S,
+        MOST_ASKED_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, SLOTS, SMALL_STAGE, STAY_SLOTS, WINDOW_SLOTS,
+        WITNESSES,
     },
     measurements::Tag,
     neighbours::{Neighbours, Since},
@@ -79,11 +81,15 @@ impl<'a, 'b> Checkup<'a, 'b> {
 
     /// Whether the stage is healthy, or why not.
     pub fn result(&self) -> Result<(), Reason> {
-        let Standings { scene, staged, unknown, waiting, moved_on, left_well, .. } = self.standings;
+        let Standings { scene, staged, unknown, waiting, moved_on, left_well, on_hold, .. } = self.standings;
         let unknown_here = unknown.iter().filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S).count();
         let earlier = self.count(|it| it == Condition::WellSoFar);
         let in_contact = self.count(|it| it != Condition::Excused) + unknown_here + waiting.len() - earlier;
-        let all = staged.len() + unknown.len() + waiting.len() + moved_on - earlier;
+        let (free, meant) = (staged.len() + unknown.len() + waiting.len() + moved_on, scene.meant());
+        if 2 * free <= meant && *on_hold > 0 {
+            return Err(Reason::Held);
+        }
+        let all = free.max(meant) - earlier;
         // A holdback outlasts the stages of newer releases, so the good soaks of their boats stay counted.
         let left_well = if scene.plan.lots.held.is_empty() { 0 } else { *left_well };
         let is_enough = |count: usize| is_nearly_all(count, in_contact) && 2 * (count + left_well) > all;
@@ -94,6 +100,7 @@ impl<'a, 'b> Checkup<'a, 'b> {
             return match () {
                 () if self.pinned().any(|id| waiting.iter().any(|boat| boat.id == id)) => Err(Reason::Moment),
                 () if self.awaits_a_pinned_boat() => Err(Reason::Pinned),
+                () if meant < SMALL_STAGE => self.none_has_died(),
                 () => Ok(()),
             };
         }
@@ -116,6 +123,21 @@ impl<'a, 'b> Checkup<'a, 'b> {
         }
         let lacks_word = !is_enough(well) && is_enough(well + self.count(|it| it == Condition::Unheard));
         Err(if lacks_word { Reason::Unheard } else { Reason::Inconclusive })
+    }
+
+    /// A soak can be shorter than the time that neighbours take to miss a boat, so a small stage waits that out.
+    fn none_has_died(&self) -> Result<(), Reason> {
+        let scene = self.standings.scene;
+        let unmeasured = || self.standings.staged.iter().filter(|it| !self.standings.outlived_the_load(it));
+        let has_died = |it: &&Staged| it.is_silent() && scene.had_it(it.boat);
+        let dead = Vec::from_iter(unmeasured().filter(has_died).map(|it| it.boat.id));
+        let overdue = 2 * BEAT_SLOTS * scene.plan.slot_s()..LOST_AFTER_S + ASK_AFTER_S;
+        let may_have_died = |it: &Staged| it.fall.is_none() && overdue.contains(&scene.unheard_s(it.boat));
+        match () {
+            () if !dead.is_empty() => Err(Reason::Died(dead)),
+            () if unmeasured().any(may_have_died) => Err(Reason::Unheard),
+            () => Ok(()),
+        }
     }
 
     /// The boats whose fresh reports may show the stage to be healthy.

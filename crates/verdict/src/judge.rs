@@ -3,12 +3,12 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Fault, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
-        LONGEST_WAIT_S, MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SMALL_STAGE,
-        SOONEST_ASK_S,
+        LONGEST_WAIT_S, LOST_AFTER_S, MISSED_AFTER_S, MOST_ADDED, MOST_EXTRA_DRAWS, MOST_REPLACED,
+        MOST_WANTED, SMALL_STAGE, SOONEST_ASK_S,
     },
     fresh_lot::Support,
     healthy::{Checkup, is_nearly_all},
@@ -18,7 +18,7 @@ use crate::{
     prelude::Preludes,
     rebase::rebased,
     shortfall::shortfalls,
-    standing::{Staged, Standings},
+    standing::Standings,
     waiting::still_waiting,
 };
 
@@ -100,6 +100,7 @@ fn judge_like_with_like(case: &Case, for_preludes: &[BoatId]) -> Finding {
     let verdict = judge.verdict(judge.clear(health), &charge);
     charge.suspects.extend(opinions.into_iter().flat_map(|it| it.needed));
     charge.suspects.extend(standings.may_have_lasted());
+    charge.suspects.extend(standings.strayed.iter().filter(|_| !case.has_passed));
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = match &verdict {
         Verdict::Wait(Reason::Doubt(doubt)) if charge.needs_a_lot => Some(Alert::Fallen(doubt.boats.clone())),
@@ -171,7 +172,10 @@ impl<'a> Judge<'a, '_> {
             (None, Ok(())) => self.replacement().unwrap_or(Verdict::Promote),
             (None, Err(reason)) => {
                 let may_help = match reason {
-                    Reason::Unmeasured(_) | Reason::Pinned => false,
+                    Reason::Unmeasured(_) | Reason::Pinned | Reason::Died(_) => false,
+                    Reason::Held => {
+                        return self.replace_the_held().map_or(Verdict::Wait(reason), Verdict::TossAgain);
+                    }
                     Reason::Moment => return self.replace_the_waiting().unwrap_or(Verdict::Wait(reason)),
                     // A wait can turn low scores into a recall, but it never mends an unlucky baseline.
                     Reason::Inconclusive if !self.checkup.most_are_down() => {
@@ -221,20 +225,55 @@ impl<'a> Judge<'a, '_> {
         self.needs_the_waiting().then(|| self.widening(BitSet::default()))?.map(Verdict::TossAgain)
     }
 
+    /// Boats in the place of those on hold, once a short hold has had a soak's time to end. Half of the free boats stay as
+    /// controls, unless the stage needs more.
+    fn replace_the_held(&self) -> Option<Widening> {
+        let Standings { scene, others, on_hold, .. } = self.standings;
+        let (planned, staged) = (self.size(scene.planned)?, self.size(scene.stages.len() - 1)?);
+        let spare = others
+            .iter()
+            .filter(|it| it.measurements.is_some() && scene.unheard_s(it) < AWAY_AFTER_S)
+            .count();
+        let free = staged - on_hold;
+        let fewest = (planned / 2 + 1).saturating_sub(free).max(1);
+        let most = (planned + MOST_REPLACED).min(self.room()?).saturating_sub(staged).min(spare);
+        let added = planned.saturating_sub(free).min(spare / 2).max(fewest).min(most);
+        (added >= fewest
+            && self.extra_draws() < MOST_EXTRA_DRAWS
+            && self.since_signed_s() >= scene.plan.soak_s)
+            .then(|| Widening { size: staged + added, among: BitSet::default() })
+    }
+
+    /// How large extra draws may make the stage. It never grows into the next one, but a lone canary may always have a
+    /// second beside it.
+    fn room(&self) -> Option<usize> {
+        let next_size = self.scene.case.next_size?;
+        Some(
+            next_size
+                .saturating_sub(1)
+                .max(next_size.min(2))
+                .min(self.scene.case.boats.len().saturating_sub(1)),
+        )
+    }
+
+    fn extra_draws(&self) -> usize {
+        self.scene.stages.len() - 1 - self.scene.planned
+    }
+
     /// What a small stage that is otherwise healthy does about a canary that has gone silent: it draws another, and gives
-    /// that its soak. If it cannot draw, it passes without.
+    /// that its soak. If it cannot draw, it waits for the boat or the operator.
     fn replacement(&self) -> Option<Verdict> {
         let planned =
             self.size(self.scene.planned).filter(|&it| it < SMALL_STAGE && !self.scene.case.has_passed)?;
-        let is_silent =
-            |it: &&Staged| it.fall.is_some_and(|fall| fall.subject.fault() == Some(Fault::Silence));
-        let (silent, living): (Vec<_>, Vec<_>) = self.standings.staged.iter().partition(is_silent);
+        let (silent, living): (Vec<_>, Vec<_>) = self.standings.staged.iter().partition(|it| it.is_silent());
         if silent.is_empty() {
             return None;
         }
         let left = living.len() + self.standings.waiting.len();
         if left < planned {
-            let Widening { size, among } = self.widening(BitSet::default())?;
+            let Some(Widening { size, among }) = self.widening(BitSet::default()) else {
+                return Some(Verdict::Wait(Reason::Unheard));
+            };
             let size = size.min(self.size(self.scene.stages.len() - 1)? + planned - left);
             return Some(Verdict::TossAgain(Widening { size, among }));
         }
@@ -383,10 +422,8 @@ impl<'a> Judge<'a, '_> {
         // A stage with several fallen boats will not pass, so only its own growth can give the tosses that a recall takes.
         let grows_from = if self.checkup.down() >= FEWEST_ACCUSING { staged } else { planned };
         let at_once = grows_from.clamp(FEWEST_ACCUSING, MOST_ADDED);
-        // A stage never grows into the next one, but a lone canary may always have a second beside it.
-        let room = self.scene.case.next_size?.saturating_sub(1).max(self.scene.case.next_size?.min(2));
-        let most = (planned + 2 * at_once).min(room).min(self.scene.case.boats.len().saturating_sub(1));
-        let draws = self.scene.stages.len() - 1 - self.scene.planned;
+        let most = (planned + self.standings.on_hold.min(MOST_REPLACED) + 2 * at_once).min(self.room()?);
+        let draws = self.extra_draws();
         let added = match self.standings.down() {
             // One more fall would be enough for a recall.
             down if down + 1 == FEWEST_ACCUSING && staged == FEWEST_ACCUSING => 1,
@@ -403,6 +440,9 @@ impl<'a> Judge<'a, '_> {
         // Nothing waits for a stage that has passed, or that half its boats have left.
         let Standings { staged, unknown, moved_on, .. } = self.standings;
         let is_over = self.scene.case.has_passed || *moved_on >= (staged.len() + unknown.len()).max(1);
+        if let Verdict::Wait(Reason::Died(boats)) = verdict {
+            return Some(Alert::Fallen(boats.clone()));
+        }
         if let Verdict::Wait(reason) = verdict
             && self.overdue_s() > ANSWER_TIMEOUT_S
             && (!is_over || matches!(reason, Reason::Doubt(_)))
@@ -415,12 +455,22 @@ impl<'a> Judge<'a, '_> {
             Verdict::Wait(Reason::Moment) if !is_over && self.since_signed_s() >= LONGEST_WAIT_S => {
                 return Some(Alert::Stuck(Reason::Moment));
             }
+            Verdict::Wait(Reason::Held) if !is_over && self.late_s() > 0 => {
+                return Some(Alert::Stuck(Reason::Held));
+            }
             _ => {}
         }
         let enough = (self.tally.staged / 100).max(FEWEST_ACCUSING).min(self.tally.staged / 2 + 1);
         let fallen: Vec<_> = self.standings.long_fallen().map(|boat| boat.id).collect();
         if fallen.len() >= enough && !self.standings.others_show_weather() {
             return Some(Alert::Fallen(fallen));
+        }
+        // Each of these has been asked for a report, and has had the time to answer.
+        let strayed =
+            self.standings.strayed.iter().filter(|it| self.scene.unheard_s(it) >= LOST_AFTER_S + ASK_AFTER_S);
+        let strayed = Vec::from_iter(strayed.map(|boat| boat.id));
+        if strayed.len() >= enough && !is_over {
+            return Some(Alert::Strayed(strayed));
         }
         // A shore that hears nobody has a fault of its own, and blames no release for that.
         let (away, heard): (Vec<&Boat>, Vec<_>) =

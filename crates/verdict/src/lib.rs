@@ -29,6 +29,7 @@ mod probe;
 mod rebase;
 mod sentences;
 mod shortfall;
+mod silence;
 mod standing;
 mod step_back;
 mod waiting;
@@ -41,8 +42,9 @@ pub use draw::{
 pub use finding::{Alert, Change, Evidence, Fault, Finding, Reason, Rule, Tally, Verdict};
 pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
-pub use measurements::Measurements;
+pub use measurements::{MOST_LOST, Measurements};
 pub use plan::{Better, Clock, Crowding, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
 pub use prelude::Prelude;
 pub use shortfall::Shortfall;
+pub use silence::LastWord;
 pub use step_back::{StepBack, Trials};

@@ -17,7 +17,7 @@ use crate::{
 /// A report has baselines for this many stages: those of a rollout in doubt, or of two that overlap.
 pub(crate) const MOST_BASELINES: usize = 6;
 /// A report names at most this many lost group mates.
-pub(crate) const MOST_LOST: usize = 7;
+pub const MOST_LOST: usize = 7;
 /// A slot counts its faults in two bits.
 pub(crate) const MOST_FAULTS_A_SLOT: u32 = 3;
 
@@ -56,7 +56,8 @@ pub(crate) struct SinceStage {
     pub minutes_late: u8,
     /// Whether the boat kept having faults in the minutes before.
     pub had_faults: bool,
-    /// How often the boat has crashed since it heard of the stage.
+    /// How often the boat has crashed since it heard of the stage. If that is its own, only a crash as it checked, loaded
+    /// or ran the release counts. A boat on version 0.4.0 counts them all.
     pub crashes: u8,
     /// How many seconds of samples the baseline is the mean of.
     pub measured_s: u8,
@@ -176,6 +177,15 @@ impl Measurements {
     /// The mean of a metric before the boat heard of the stage that was signed then, for display.
     pub fn baseline(&self, metric: &str, signed_at: Clock) -> Option<f64> {
         self.before(Tag::of_metric(metric), Tag::of_stage(signed_at))
+    }
+
+    /// How many crashes the boat counts for the stage that was signed then.
+    pub fn crashes_since(&self, signed_at: Clock) -> Option<u8> {
+        Some(self.since(Tag::of_stage(signed_at))?.crashes)
+    }
+
+    pub fn has_lost(&self, mate: BoatId) -> bool {
+        self.lost.contains(&mate)
     }
 
     /// Whether the boat follows the stage that was signed then.
@@ -404,6 +414,20 @@ impl Measurements {
         }
         let in_slot = |slot: usize| f64::from((self.faults >> (2 * slot)) & MOST_FAULTS_A_SLOT);
         self.slots_in(span).map(|(slot, share)| share * in_slot(slot)).sum()
+    }
+
+    /// Takes so many faults out of the slots, the oldest first.
+    pub(crate) fn forget_faults(&mut self, mut count: u32) {
+        for shift in (0..SLOTS).rev().map(|slot| 2 * slot) {
+            let gone = count.min((self.faults >> shift) & MOST_FAULTS_A_SLOT);
+            self.faults -= gone << shift;
+            count -= gone;
+        }
+    }
+
+    /// The start of the first slot that lies wholly after the switch to the running version.
+    pub(crate) fn switched_at(&self) -> i64 {
+        self.slot_start(i64::from(self.until.0) - i64::from(self.ran_s) + self.slot_s() - 1)
     }
 
     /// Whether the boat kept having faults before it switched, and its slots still reach back to then. The boat must

@@ -1,27 +1,47 @@
 //! Takes out of the reports what belongs to another release than the one that is judged.
 
-use crate::{Boat, Measurements, case::Scene, constants::WITNESSES, measurements::Tag, odds::median};
+use std::collections::BTreeMap;
 
-/// The measurements to judge some boats by, each with its boat's index in the case. Of two for a boat, the later counts.
+use crate::{
+    Boat, Measurements, Runs, Stage, case::Scene, constants::WITNESSES, measurements::Tag, odds::median,
+};
+
+/// The measurements to judge some boats by, each with its boat's index in the case.
 pub fn rebased(scene: &Scene) -> Vec<(usize, Measurements)> {
-    let boats = scene.case.boats.iter().enumerate();
-    let uncrashed = boats.filter_map(|(at, boat)| Some((at, without_newer_crashes(scene, boat)?)));
-    with_comparable_baselines(scene).into_iter().chain(uncrashed).collect()
+    let mut rebased = BTreeMap::from_iter(with_comparable_baselines(scene));
+    for (at, boat) in scene.case.boats.iter().enumerate() {
+        if let Some(heard) = boat.measurements.filter(|it| it.stages.iter().any(|it| it.crashes > 0)) {
+            let heard = rebased.entry(at).or_insert_with(|| heard.clone());
+            without_older_crashes(scene, boat, heard);
+            without_newer_crashes(scene, boat, heard);
+        }
+    }
+    rebased.into_iter().collect()
 }
 
-/// A boat that a newer release crashes as it loads comes back on this one each time. So crashes that began only when
-/// the newer release staged the boat are that one's, once the boat has it. Faults from before clear the newer release,
-/// and so stay with this one.
-fn without_newer_crashes(scene: &Scene, boat: &Boat) -> Option<Measurements> {
-    let heard = boat.measurements.filter(|it| it.stages.iter().any(|it| it.crashes > 0))?;
-    let newer = scene.case.newer.iter().chain(scene.case.newer_rolled_back).filter(|it| it.includes(boat.id));
-    let since = newer.filter_map(|it| heard.since(Tag::of_stage(it.plan.signed_at)));
-    let since = since.filter(|it| !it.had_faults).map(|it| it.crashes).max()?;
-    (since > 0 && !scene.case.still_fetching.contains(&boat.id)).then(|| {
-        let mut heard = Measurements { faults: 0, ..heard.clone() };
-        heard.stages.iter_mut().for_each(|it| it.crashes = it.crashes.saturating_sub(since));
-        heard
-    })
+/// A boat that a newer release crashes as it loads comes back on this one each time. So crashes as it tried the newer release
+/// are that one's. Faults from before clear the newer release, and so stay with this one.
+fn without_newer_crashes(scene: &Scene, boat: &Boat, heard: &mut Measurements) {
+    let is_staying = scene.case.staying.contains(&boat.id);
+    let as_it_tried = |stage: &Stage| {
+        let signed_at = stage.plan.signed_at;
+        let all = heard.since(Tag::of_stage(signed_at)).filter(|it| !it.had_faults)?.crashes;
+        // A boat on version 0.4.0 counts from the stage, and in a second baseline from the start of a wait.
+        let while_kept = heard.since(Tag::of_put_off(signed_at)).map_or(all, |it| it.crashes);
+        Some(if is_staying { all.saturating_sub(while_kept) } else { all })
+    };
+    let newer = scene.case.newer.iter().chain(scene.case.newer_rolled_back);
+    let Some(count) = newer.filter(|it| it.includes(boat.id)).filter_map(as_it_tried).max() else { return };
+    heard.forget_faults(count.into());
+    heard.stages.iter_mut().for_each(|it| it.crashes = it.crashes.saturating_sub(count));
+}
+
+/// A boat on version 0.4.0 counts its crashes from the stage, but begins again at a switch that was put off.
+fn without_older_crashes(scene: &Scene, boat: &Boat, heard: &mut Measurements) -> Option<()> {
+    let signed_at = scene.staging(boat.id).filter(|_| boat.runs == Runs::This)?.plan.signed_at;
+    let since_the_switch = heard.since(Tag::of_put_off(signed_at))?.crashes;
+    heard.stages.iter_mut().find(|it| it.stage == Tag::of_stage(signed_at))?.crashes = since_the_switch;
+    Some(())
 }
 
 /// A boat that skips a release would blame the next for what both changed. One that keeps its baseline from before a

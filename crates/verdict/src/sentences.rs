@@ -60,6 +60,16 @@ impl Display for Reason {
             }
             Self::Pinned => f.write_str("a pinned boat has not run the release for the whole soak"),
             Self::Moment => f.write_str("staged boats are waiting for a safe moment to switch"),
+            Self::Held => {
+                f.write_str("too many of the stage's boats are on hold for the rest to show it healthy")
+            }
+            Self::Died(boats) => {
+                write!(
+                    f,
+                    "{} of the staged boats fell silent while checking or loading the release",
+                    boats.len()
+                )
+            }
             Self::Unheard => {
                 f.write_str("too few of the boats that the verdict needs have been heard lately")
             }
@@ -85,6 +95,11 @@ impl Display for Alert {
                 f,
                 "{} got worse on the release, and shore cannot tell whether the release is the cause",
                 boats(fallen.len())
+            ),
+            Self::Strayed(strayed) => write!(
+                f,
+                "{} fallen silent since the stage, and nothing shows that the release had been loaded there",
+                boats(strayed.len())
             ),
             Self::Unheard(unheard) => {
                 write!(

@@ -27,6 +27,8 @@ pub struct Standings<'a> {
     pub left_well: usize,
     /// How many staged boats are on `hold`.
     pub on_hold: usize,
+    /// The staged boats that their neighbours have lost, and that are not known to have tried the release.
+    pub strayed: Vec<&'a Boat<'a>>,
     subjects: Vec<Subject<'a>>,
 }
 
@@ -69,10 +71,13 @@ impl<'a> Standings<'a> {
             moved_on,
             left_well,
             on_hold: staged_on(Runs::Held).count(),
+            strayed: Vec::new(),
             subjects,
         };
-        let has_lost_some = |boat: &&Boat| boat.measurements.is_some_and(|it| !it.lost.is_empty());
-        let witnesses: Vec<_> = scene.boats().filter(has_lost_some).collect();
+        let listeners = scene.listeners();
+        let is_lost = |boat: &Boat| scene.witnesses(boat, &listeners) >= WITNESSES;
+        let untried = staged_on(Runs::Older).chain(staged_on(Runs::Waiting));
+        standings.strayed = untried.filter(|boat| is_lost(boat) && !scene.answers_for(boat)).collect();
 
         for boat in scene.boats() {
             let Some(stage) = scene.stages.iter().position(|stage| stage.includes(boat.id)) else {
@@ -87,9 +92,7 @@ impl<'a> Standings<'a> {
             let fall = match boat.runs {
                 Runs::Rejected => grave(Fault::Rejection),
                 // A release can kill a boat as it loads, before the boat has said that it runs it.
-                Runs::This | Runs::Older if scene.witnesses(boat, &witnesses) >= WITNESSES => {
-                    grave(Fault::Silence)
-                }
+                Runs::This | Runs::Older if is_lost(boat) && scene.answers_for(boat) => grave(Fault::Silence),
                 Runs::This => measured(&standings.subjects).map(|fall| match fall.subject.fault() {
                     // No report says when `health` stopped, but the boat has yet to show a good soak.
                     Some(Fault::Unmeasured) if stage >= scene.planned => Fall { at_s: 1, ..fall },
@@ -115,7 +118,7 @@ impl<'a> Standings<'a> {
             awaited: ids(|it| !it.is_shown_fallen() && !it.has_soaked)
                 .chain(self.unknown.iter().map(|boat| boat.id))
                 .collect(),
-            lost: ids(|it| it.fall.is_some_and(|it| it.subject == Subject::Fault(Fault::Silence))).collect(),
+            lost: ids(|it| it.is_silent()).collect(),
             waiting: self.waiting.len(),
             others: self.others.len(),
             others_fallen: others_fallen.map(|boat| boat.id).collect(),
@@ -198,6 +201,11 @@ impl<'a> Standings<'a> {
 }
 
 impl Staged<'_> {
+    /// Whether its neighbours have lost it, and the release answers for that.
+    pub fn is_silent(&self) -> bool {
+        self.fall.is_some_and(|it| it.subject == Subject::Fault(Fault::Silence))
+    }
+
     pub fn is_shown_fallen(&self) -> bool {
         let keeps_failing = |it: &Measurements| it.faults(it.last(FAULTS_STAY_SLOTS)) >= FAULTS_IN_A_FALL;
         if self.inherits_faults {
@@ -248,7 +256,7 @@ impl<'a> Fall<'a> {
 /// How often the boat has crashed since it heard of the stage, and the seconds from the stage to its report.
 fn crashes_since(boat: &Boat, stage: &Stage) -> Option<(f64, f64)> {
     let (heard, signed_at) = (boat.measurements?, stage.plan.signed_at);
-    let crashes = heard.since(Tag::of_stage(signed_at))?.crashes;
+    let crashes = heard.crashes_since(signed_at)?;
     Some((crashes.into(), heard.until.since(signed_at).max(1).into()))
 }
 

@@ -8,16 +8,23 @@ use driftnet_base::BoatId;
 use crate::{
     Boat, Runs,
     case::Scene,
-    constants::{ANSWER_TIMEOUT_S, AWAY_AFTER_S},
+    constants::{ANSWER_TIMEOUT_S, AWAY_AFTER_S, WITNESSES},
     healthy::is_nearly_all,
     standing::{Staged, Standings},
 };
 
-/// The boats, with only those left waiting that the release has staged, and that are in contact. The release may have killed
-/// one that has long been unheard, as that loaded it.
+/// The boats, with only those left waiting that the release has staged, and that are in contact. A boat that fell silent as it
+/// tried the release is evidence, whatever kept it from that when it last reported.
 pub fn still_waiting<'a>(scene: &Scene<'a>) -> Vec<Boat<'a>> {
     let waits = |boat: &Boat| scene.staging(boat.id).is_some() && scene.unheard_s(boat) < AWAY_AFTER_S;
+    let listeners = scene.listeners();
+    let has_died = |boat: &Boat| {
+        scene.staging(boat.id).is_some()
+            && scene.witnesses(boat, &listeners) >= WITNESSES
+            && scene.answers_for(boat)
+    };
     let read = |boat: &Boat<'a>| match boat.runs {
+        Runs::Waiting | Runs::Held | Runs::Unknown if has_died(boat) => Boat { runs: Runs::Older, ..*boat },
         Runs::Waiting if !waits(boat) => Boat { runs: Runs::Older, ..*boat },
         _ => *boat,
     };

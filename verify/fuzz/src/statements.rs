@@ -44,6 +44,7 @@ pub fn run(input: &[u8]) {
     let _ = Question::verify(&statement, ledger.trust());
     let _ = Checkpoint::verify(&statement, ledger.trust());
     let _ = AirOrder::verify(&statement, ledger.trust());
+    let _ = LastWords::verify(&statement, &roster(), ledger.trust());
     let _ = Echo::verify(&statement, ledger.trust());
     let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
     let _ = crosses_by(&statement);

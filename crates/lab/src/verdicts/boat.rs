@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use driftnet_base::{Time, seconds};
-use driftnet_verdict::{Clock, Logbook, Measurements, Metric, Radio, Runs, Saved, turn};
+use driftnet_verdict::{Clock, LastWord, Logbook, Measurements, Metric, Radio, Runs, Saved, turn};
 
 use super::{
     detector::{Detector, SECOND_METRIC, Start},
@@ -16,6 +16,9 @@ use super::{
 const HEARTBEAT_S: f64 = 600.0;
 /// The delta moves, and has the air, for this long after a release's first stage.
 const BUSY_S: i32 = 200;
+const LOOK_EVERY_S: i32 = 3 * TICK;
+/// How often a neighbour misses all the frames that say what a boat has in hand.
+const WORDS_LOST: f64 = 0.1;
 /// What the clocks of shore and the boats read at the first stage.
 const EPOCH: i32 = 100_000;
 
@@ -40,6 +43,17 @@ pub struct Boat {
     said: State,
     /// When the radio last heard each group mate.
     mates: Vec<(usize, i32)>,
+    word: Option<(i32, u64)>,
+    /// The version that it was checking or loading in the last tick.
+    tried: Option<u64>,
+}
+
+/// What a boat's neighbours can hear of it.
+#[derive(Clone, Copy)]
+pub struct Signal {
+    is_silent: bool,
+    /// When it last said what it had in hand, and the version.
+    word: Option<(i32, u64)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -47,7 +61,7 @@ pub struct State {
     pub running: Option<usize>,
     refused: Option<usize>,
     pub is_held: bool,
-    is_waiting: bool,
+    pub is_waiting: bool,
     /// Whether a pause of deliveries keeps the newest release that has staged the boat from it.
     pub is_fetching: bool,
 }
@@ -56,6 +70,7 @@ pub struct State {
 pub struct Report {
     pub state: State,
     pub measurements: Measurements,
+    pub last_words: Vec<LastWord>,
     /// The truth, which the judge does not see: the report tells of a gross fall that the running release causes.
     pub has_gross_fall: bool,
 }
@@ -95,22 +110,28 @@ impl Boat {
             heartbeat_at: now,
             said: State::default(),
             mates: Vec::new(),
+            word: None,
+            tried: None,
         };
         boat.start(world, now, Start::Orderly);
         boat
     }
 
-    pub fn is_silent(&self) -> bool {
+    fn is_silent(&self) -> bool {
         self.is_off || self.detector.died_at.is_some()
     }
 
-    /// Lives for one tick, and returns the report that leaves, if one does. `is_silent` tells of the other boats.
+    pub fn signal(&self) -> Signal {
+        Signal { is_silent: self.is_silent(), word: self.word }
+    }
+
+    /// Lives for one tick, and returns the report that leaves, if one does. `signals` tell of the other boats.
     pub fn tick(
         &mut self,
         world: &World,
         now: i32,
         news: &News,
-        is_silent: &[bool],
+        signals: &[Signal],
         squall: f64,
     ) -> Option<Report> {
         let is_off =
@@ -126,13 +147,22 @@ impl Boat {
             self.start(world, now, if is_repaired || is_cycled { Start::AfterCrash } else { Start::Orderly });
         }
         let mut wanted = self.detector.running;
-        if !self.is_silent() {
+        let was_alive = !self.is_silent();
+        if was_alive {
             self.hear(world, now, news.ledger);
             wanted = self.wanted(world, now);
         }
         let tick = self.detector.tick(world, now, &self.ledger, wanted, squall);
+        if was_alive {
+            self.tried = tick.tried.map(|it| version(Some(it)));
+            self.logbook.note_trying(time(now), self.tried);
+            self.word = self.logbook.in_hand(time(now)).map(|version| (now, version));
+        }
         if self.is_silent() {
             return None;
+        }
+        if let Some(next) = self.next().filter(|_| world.is_absent(self.number, Absence::Held, now)) {
+            self.logbook.note_put_off(time(now), version(Some(next)));
         }
         if self.detector.put_off.is_some() {
             self.logbook.note_put_off(time(now), version(self.detector.put_off));
@@ -155,8 +185,8 @@ impl Boat {
                 None => self.logbook.note_failed_sample(time(now)),
             }
         }
-        if now % (3 * TICK) == 0 {
-            self.look_around(world, now, is_silent);
+        if now % LOOK_EVERY_S == 0 {
+            self.look_around(world, now, signals);
         }
         self.save(now);
         self.report(world, now, news.is_asked)
@@ -176,6 +206,7 @@ impl Boat {
         self.follow(now);
         self.logbook.note_load(time(now), version(self.detector.running));
         if start == Start::AfterCrash {
+            self.logbook.note_trying(time(now), self.tried.take());
             self.logbook.note_crash(time(now));
         }
         self.mates.clear();
@@ -229,7 +260,7 @@ impl Boat {
         due.rfind(|&it| Some(it) <= self.detector.running || !waits())
     }
 
-    fn look_around(&mut self, world: &World, now: i32, is_silent: &[bool]) {
+    fn look_around(&mut self, world: &World, now: i32, signals: &[Signal]) {
         let story = &world.story;
         let is_behind_relay = |boat: usize| world.boats.get(boat).is_some_and(|fate| fate.is_behind_relay);
         // The relay itself is the first boat behind it.
@@ -237,8 +268,18 @@ impl Boat {
         if is_relay && story.relay.1 == Relay::DropsStaged {
             return self.logbook.look_around(time(now), |_| Some(Time::default()));
         }
-        for mate in self.logbook.group_mates().iter().map(|&mate| index(mate)) {
-            if !is_silent[mate] && world.hears(self.number, mate, now) {
+        for at in 0..self.logbook.group_mates().len() {
+            let mate = index(self.logbook.group_mates()[at]);
+            let Signal { is_silent, word } = signals[mate];
+            let is_heard = |&(said_at, _): &(i32, u64)| {
+                now - said_at <= LOOK_EVERY_S
+                    && world.hears(self.number, mate, said_at)
+                    && world.throw(Throw::Word, self.number, said_at + mate as i32 % TICK) >= WORDS_LOST
+            };
+            if let Some((said_at, version)) = word.filter(is_heard) {
+                self.logbook.note_in_hand(time(said_at), id(mate), version);
+            }
+            if !is_silent && world.hears(self.number, mate, now) {
                 match self.mates.iter_mut().find(|(known, _)| *known == mate) {
                     Some((_, heard_at)) => *heard_at = now,
                     None => self.mates.push((mate, now)),
@@ -285,6 +326,7 @@ impl Boat {
             now + (HEARTBEAT_S * (2.0 + 2.0 * world.throw(Throw::List, self.number, now)) / 3.0) as i32;
         self.logbook.note_reported(time(now));
         let measurements = self.logbook.measurements(time(now));
-        Some(Report { state, measurements, has_gross_fall: self.detector.has_fallen_grossly() })
+        let last_words = self.logbook.last_words().to_vec();
+        Some(Report { state, measurements, last_words, has_gross_fall: self.detector.has_fallen_grossly() })
     }
 }

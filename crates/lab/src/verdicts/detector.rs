@@ -48,6 +48,8 @@ pub struct Tick {
     pub start: Option<Start>,
     pub has_switched: bool,
     pub is_checking: bool,
+    /// The release that the boat has been checking or loading.
+    pub tried: Option<usize>,
     /// The score and the second metric, or `None` if `health` failed.
     pub values: Option<[f64; 2]>,
 }
@@ -91,6 +93,7 @@ impl Detector {
         let is_checking = self.check(world, now, wanted);
         let is_put_off = wanted > self.running && !world.may_switch(self.boat, now);
         self.put_off = wanted.filter(|_| if is_checking { self.put_off == wanted } else { is_put_off });
+        let tried = wanted.filter(|_| wanted > self.running && (is_checking || !is_put_off));
         let wanted = if is_checking || is_put_off { self.running } else { wanted };
         let refused = wanted.filter(|_| world.harm(self.boat, wanted) == Harm::DoesNotLoad);
         if let Some(release) = refused {
@@ -126,7 +129,7 @@ impl Detector {
         } else if honest.is_some() && !is_checking {
             self.gross_s += TICK;
         }
-        Tick { start, has_switched, is_checking, values: lie.map(|it| [it; 2]).or(honest) }
+        Tick { start, has_switched, is_checking, tried, values: lie.map(|it| [it; 2]).or(honest) }
     }
 
     pub fn note_start(&mut self, now: i32) {

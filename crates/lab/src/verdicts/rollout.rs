@@ -213,14 +213,14 @@ impl<'a> Rollout<'a> {
             self.boats.iter_mut().for_each(|boat| boat.prompt(now));
         }
         let squall = self.squall(now);
-        let is_silent: Vec<_> = self.boats.iter().map(Boat::is_silent).collect();
+        let signals: Vec<_> = self.boats.iter().map(Boat::signal).collect();
         for (number, boat) in self.boats.iter_mut().enumerate() {
             let list = self.lists.get((world.throw(Throw::List, number, 0) * LIST_TICKS as f64) as usize);
             let news = News {
                 ledger: &self.shore.ledger,
                 is_asked: list.is_some_and(|list| list.contains(id(number).0)),
             };
-            let Some(report) = boat.tick(world, now, &news, &is_silent, squall) else { continue };
+            let Some(report) = boat.tick(world, now, &news, &signals, squall) else { continue };
             self.reports_sent += usize::from(now >= 0);
             if world.throw(Throw::Loss, number, now) >= LOSS && is_relayed(world, number, now, &report) {
                 self.air.entry(now + world.delay(number, now)).or_default().push((number, report));

@@ -11,7 +11,7 @@ use driftnet_verdict::{
 use super::{
     boat::{Report, clock},
     detector::{DROP, SECOND_METRIC},
-    ledger::{Signed, live},
+    ledger::{Signed, live, version},
     world::{World, id},
 };
 
@@ -97,17 +97,23 @@ impl<'a> Shore<'a> {
         let next_size = next_percent.filter(|_| !has_gate).map(|percent| cohort_size(boats.len(), percent));
         let began_at = self.ledger[release].began_at;
         let paused_until = Some(self.world.sent_at(began_at)).filter(|&it| it > began_at);
-        let is_fetching =
-            |&number: &usize| self.reports[number].as_ref().is_some_and(|it| it.state.is_fetching);
+        let reports =
+            || self.reports.iter().enumerate().filter_map(|(number, it)| Some((id(number), it.as_ref()?)));
+        let staying =
+            reports().filter(|(_, it)| it.state.is_fetching || it.state.is_held || it.state.is_waiting);
+        let last_words =
+            reports().flat_map(|(witness, it)| it.last_words.iter().map(move |&word| (witness, word)));
         judge(&Case {
             now: clock(now),
             listening_since: clock(self.started_at),
             in_transit_until: Clock::default(),
             paused_until: paused_until.map_or(Clock::default(), |it| clock(it.min(now))),
+            version: version(Some(release)),
             stages: &stages,
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
-            still_fetching: &Vec::from_iter(self.world.enrolled(now).filter(is_fetching).map(id)),
+            staying: &Vec::from_iter(staying.map(|(boat, _)| boat)),
+            last_words: &Vec::from_iter(last_words),
             held_before: &[],
             positions: &self.world.positions,
             is_gated: has_gate && next_percent.is_some(),

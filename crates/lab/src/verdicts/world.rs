@@ -65,6 +65,7 @@ pub enum Throw {
     List,
     Check,
     Window,
+    Word,
 }
 
 pub fn id(boat: usize) -> BoatId {

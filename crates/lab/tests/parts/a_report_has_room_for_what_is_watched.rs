@@ -12,7 +12,7 @@ fn stage(shore: &mut ShoreAlone, version: u32, percent: f64, metrics: &[&str]) -
     let metric = |name: &&str| Metric { name: (*name).to_owned(), better: Better::Lower, drop: 20.0 };
     let watch = Watch { metrics: metrics.iter().map(metric).collect(), ..Watch::default() };
     let staging = Staging { version: Version(version), percent, watch, picks: Picks::default(), named: None };
-    shore.hear([1], |_| {});
+    shore.meet_a_boat();
     shore.wait(2);
     shore.order(Order::Stage(staging)).unwrap()
 }

@@ -317,3 +317,15 @@ fn the_labels_and_exclusions_of_a_stage_outlast_the_rotation_that_voids_it_and_i
     assert_eq!(shore.cohorts.last().unwrap().1, (6..=10).map(BoatId).collect());
     assert_eq!(shore.view().trial.unwrap().watch, Watch::default());
 }
+
+#[test]
+fn the_holdbacks_time_runs_only_while_most_other_boats_run_the_version() {
+    let hold_back = Some(HoldBack { percent: None, for_s: 1200 });
+    let mut sea = Sea::calm();
+    sea.on_hold = all_but(&[]);
+    sea = sea.begin(Plan { hold_back, ..plan(&[100.0]) });
+    sea.sail(20 * MINUTE, well);
+    sea.on_hold.clear();
+    let lasted_s = sea.sail_until(25 * MINUTE, well, |sea| unstaged(sea) == 0);
+    check!(sea, lasted_s.is_some_and(|it| it >= 1200), lasted_s);
+}

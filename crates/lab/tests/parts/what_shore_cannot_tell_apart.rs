@@ -185,9 +185,8 @@ fn a_stage_of_five_passes_only_once_five_boats_have_run_the_release() {
     );
 }
 
-/// An open bug: journal/bugs/6.132. Shore draws no boats under a gate.
+/// Shore draws no boats under a gate.
 #[test]
-#[should_panic(expected = "healthy with a dead canary")]
 fn a_gated_stage_of_five_is_not_healthy_with_a_dead_canary() {
     let mut sea = Sea::rolling_out(gated(&[2.5, 25.0, 100.0]));
     sea.dead = set(&sea.canaries()[..1]);

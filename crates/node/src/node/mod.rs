@@ -5,6 +5,7 @@ mod backhaul;
 mod checkpoints;
 mod for_shore;
 mod handover;
+mod in_hand;
 mod journal;
 mod leftovers;
 mod other_traffic;
@@ -217,6 +218,7 @@ impl Node {
                 [self.router.gradient_advert(cx, interface)]
                     .into_iter()
                     .chain(greeting.map(Message::Transfer))
+                    .chain(in_hand::message(&self.tracks, cx.now))
             };
             let installed: Vec<_> = self.tracks.iter().map(Track::installed).collect();
             self.gossip.poll(&mut self.cx, &mut self.interfaces, &self.ledgers, &installed, greetings);
@@ -451,6 +453,7 @@ impl Node {
             });
         }
         self.review_reports();
+        self.announce_in_hand();
         self.report_split();
         self.log_sender.review(&self.cx, self.interfaces.homeward(), &mut self.out, &self.router);
     }

@@ -103,6 +103,7 @@ impl Node {
             Message::Transfer(payload) => self.tell_strategy(place, Input::Message { from, payload }),
             Message::Summary(signed) => self.hear_summary(signed),
             Message::AirOrder(passed) => self.hear_air_order(place, passed),
+            Message::InHand(default, others) => self.hear_in_hand(from, *default, others),
             Message::WantVouchers => self.transfers[place].vouching.asked(cx.now),
             Message::Voucher(voucher) => self.table.handle_voucher(cx.now, out, from, voucher),
             Message::Search(adverts) => self.with_each_track(|track, shared| {

@@ -4,6 +4,7 @@
 //! - `reporter` decides when shore needs to hear from the boat, with `rota`, `progress`, `relayed` and `flood_timer`.
 //! - `state` says what the boat runs, and why it is waiting.
 
+mod announcer;
 mod flood_timer;
 mod monitor;
 mod progress;

@@ -11,6 +11,7 @@ use driftnet_release::{
 use driftnet_store::Contents;
 
 use super::{
+    announcer::Announcer,
     sampler::Sampler,
     saved::{Saved, Saver},
     staged::Staged,
@@ -46,6 +47,9 @@ pub(crate) struct Monitor {
     mates_heard: BoatMap<Time>,
     /// The outcome of stepping back that was last logged.
     logged: Option<SteppedBack>,
+    announcer: Announcer,
+    /// The version that the boat is to load next, once that is built.
+    next: Option<Version>,
     saved: Saved,
     saver: Saver,
 }
@@ -73,11 +77,16 @@ impl Monitor {
             has_no_model: false,
             mates_heard: BoatMap::default(),
             logged: None,
+            announcer: Announcer::default(),
+            next: None,
             saved: Saved { is_running: true, ..saved },
             saver: Saver::default(),
         };
         monitor.follow_stages(now, ledger, installed);
         if has_crashed {
+            for release in installed.targets(ledger, cx.id) {
+                monitor.logbook.note_tries(release.version.0.into(), installed.times_tried(release));
+            }
             monitor.logbook.note_crash(now);
         }
         installed.set_aside(monitor.set_aside());
@@ -91,6 +100,7 @@ impl Monitor {
             installed.last_known_good(ledger).is_some_and(|it| it.model == Release::blank().model);
         let needs_baseline = self.needs_baseline(now);
         self.turns.count(now, needs_baseline, |version| ledger.release(version).is_some_and(is_ready));
+        self.next = installed.targets(ledger, self.boat).find(|it| installed.has(it)).map(|it| it.version);
         if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat, &self.own(ledger, installed))) {
             self.follow_stages(now, ledger, installed);
         }
@@ -108,8 +118,7 @@ impl Monitor {
     /// The versions that the boat runs, is to load next, and has stepped back from.
     fn own(&self, ledger: &Ledger, installed: &Installed) -> [Option<Version>; 3] {
         let running = self.last_loaded.or_else(|| Some(installed.last_known_good(ledger)?.version));
-        let next = installed.targets(ledger, self.boat).find(|it| installed.has(it));
-        [running, next.map(|it| it.version), self.stepped_back().map(|it| it.from)]
+        [running, self.next, self.stepped_back().map(|it| it.from)]
     }
 
     fn follow_stages(&mut self, now: Time, ledger: &Ledger, installed: &Installed) {
@@ -161,7 +170,14 @@ impl Monitor {
         self.loaded = running;
         self.last_loaded = running.or(self.last_loaded);
         let put_off = activator.put_off_switch(now);
-        put_off.into_iter().for_each(|(version, _)| self.logbook.note_put_off(now, version.0.into()));
+        let held_from =
+            self.next.filter(|&it| Some(it) > self.last_loaded && !activator.held_for(now).is_zero());
+        if let Some(version) = put_off.map(|(version, _)| version).or(held_from) {
+            self.logbook.note_put_off(now, version.0.into());
+        }
+        let attempt = activator.attempt().map(|release| release.version);
+        self.logbook.note_trying(now, attempt.map(|it| it.0.into()));
+        self.announcer.follow(now, attempt, running);
         self.saved.note_wait(put_off);
         // A model that runs badly is better than none.
         self.needs_any_model = activator.keeps_refusing();
@@ -174,6 +190,20 @@ impl Monitor {
         self.listen_for_mates(cx, interfaces);
         self.sampler.poll(now, out, activator, &self.logbook);
         self.save(now, out);
+    }
+
+    /// What to tell the neighbours, if anything.
+    pub fn in_hand(&self, now: Time) -> Option<Version> {
+        self.logbook.in_hand(now)?.try_into().ok().map(Version)
+    }
+
+    pub fn hear_in_hand(&mut self, now: Time, from: BoatId, version: Version) {
+        self.logbook.note_in_hand(now, from, version.0.into());
+    }
+
+    /// How many frames should tell of that now.
+    pub fn take_announcements(&mut self) -> u8 {
+        self.announcer.take_owed()
     }
 
     /// The switch that an earlier run was putting off, and for how long it had been.

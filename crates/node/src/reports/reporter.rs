@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff};
 use driftnet_release::{
-    Diagnosis, Health, Obedience, RadioReach, Report, Secret, Stage, Stamp, State, SteppedBack, Version,
-    Waiting, role,
+    Diagnosis, Health, LastWords, Obedience, RadioReach, Report, Secret, Stage, Stamp, State, SteppedBack,
+    Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
 };
 use driftnet_store::Job;
@@ -279,6 +279,12 @@ impl Reporter {
         self.last_sent_at = cx.now;
         self.last_size = report.len();
         self.planned_for = None;
+        let words = draft.logbook.last_words().to_vec();
+        if let Some(list) = router.flood.list().filter(|_| !words.is_empty()) {
+            let words = LastWords { track: draft.ledger.track(), witness: cx.id, stamp: list.stamp, words };
+            let report = words.sign(&self.key, draft.ledger.trust());
+            router.relay.post(cx, interface, Envelope { priority: self.due_priority, report });
+        }
         router.relay.post(cx, interface, Envelope { priority: self.due_priority, report });
         draft.logbook.note_reported(cx.now);
         self.reported_diagnosis = self.diagnosis.clone().without_line();

@@ -65,3 +65,5 @@ pub(super) const MAX_WAIT_SAVE_INTERVAL: Duration = seconds(600);
 pub(super) const MAX_BASELINE_WAIT: Duration = seconds(400);
 /// No honest turn to switch comes this long after a boat is ready. An unstaged boat stops counting here, and so stops saving.
 pub(super) const MAX_TURN_WAIT: Duration = seconds(900);
+/// A boat says once more what it has in hand this long after that has changed, when a fade may have passed.
+pub(super) const ANNOUNCEMENT_REPEAT: Duration = seconds(1);

@@ -1,11 +1,12 @@
 //! The scores of a track's detector, and the reports that tell shore of them.
 
+use driftnet_base::Time;
 use driftnet_release::{Diagnosis, Health, Version, Waiting};
 
 use super::{Shared, Track};
 use crate::{
     install::Stop,
-    reports::{self, Heir, Reporter},
+    reports::{self, Heir, Monitor, Reporter},
 };
 
 impl Track {
@@ -22,6 +23,15 @@ impl Track {
         let has_way_back = activator.running().is_some_and(|running| installed.has_way_back(ledger, running));
         let may_leave = has_way_back && activator.held_for(cx.now).is_zero();
         monitor.handle_sample(cx, activator, metrics, may_leave);
+    }
+
+    /// Shore has none.
+    pub fn monitor(&mut self) -> Option<&mut Monitor> {
+        self.monitor.as_mut()
+    }
+
+    pub fn in_hand(&self, now: Time) -> Option<Version> {
+        self.monitor.as_ref()?.in_hand(now)
     }
 
     pub fn set_diagnosis(&mut self, diagnosis: Diagnosis) {

@@ -106,6 +106,6 @@ fn key_for(message: &Message) -> Key {
         GradientAdvert(_) | Reports(_) | Taken { .. } | MissingList(_) | FloodedReport(_) => Key::Newest,
         Question(_) | Challenge(_) | Testimony(_) | Checkpoint(_) | RollCall(_) => Key::Newest,
         OtherTraffic(_) | AirOrder(_) => Key::Newest,
-        Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
+        InHand(..) | Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
     }
 }

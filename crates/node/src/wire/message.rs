@@ -109,6 +109,9 @@ pub enum Message {
     OtherTraffic(TrafficWord),
     /// The latest order about the air that I hold.
     AirOrder(PassedOrder),
+    /// The newest version that I am checking, loading or running, where that may soon change or just has: on the default
+    /// track, and on others.
+    InHand(Option<Version>, Vec<(TrackName, Version)>),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -347,3 +347,13 @@ fn a_numbered_charter_and_what_mends_a_split() {
         [("charter", trust.bytes()), ("carrier", &carrier.bytes), ("report", &report)],
     );
 }
+
+#[test]
+fn the_last_words_of_lost_boats() {
+    let word =
+        |boat, version| verdict::LastWord { boat: BoatId(boat), heard_at: verdict::Clock(1000), version };
+    let (stamp, words) = (Stamp { number: 5, shore_boot: 9 }, vec![word(2, Some(3)), word(300, None)]);
+    let words = LastWords { track: TrackName::DEFAULT, witness: BoatId(1), stamp, words };
+    let signed = words.sign(&Secret::from_seed([11; 32]), &delta::fleet().trust);
+    expect_vectors("last_words.txt", [("last_words", &signed)]);
+}

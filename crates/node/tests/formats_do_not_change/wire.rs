@@ -221,6 +221,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             }),
         ),
         ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600 })),
+        ("in_hand", Message::InHand(Some(Version(300)), vec![("sonar".parse().unwrap(), Version(2))])),
     ]
 }
 

@@ -377,3 +377,40 @@ fn trials_on_another_boat_do_not_crowd_out_the_version_that_this_one_runs() {
         assert!(boat.report().health.is_low && boat.baseline() == Some(Score::new(0.9)), "{trials} trials");
     }
 }
+
+/// Hears the stage, and lets the disk work until the detector is given `check`. Returns what the boat has said by then.
+fn until_the_check(boat: &mut Boat) -> Vec<Message> {
+    boat.stage(|_| {});
+    let mut said = Vec::new();
+    while boat.bench.call.is_none() {
+        let hello = Message::Hello(boat.bench.node.ledger().digest());
+        boat.bench.receive(BoatId::SHORE, Body::Messages(vec![hello]));
+        boat.bench.wait(0.1);
+        boat.bench.work(&Lane::ALL);
+        said.extend(boat.bench.take_said());
+    }
+    assert_eq!(boat.bench.call.as_ref().map(|call| call.hook), Some(Hook::Check));
+    said
+}
+
+#[test]
+fn a_boat_saves_a_version_and_tells_its_neighbours_before_the_detector_gets_it() {
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.pass(5);
+    assert!(until_the_check(&mut boat).contains(&Message::InHand(Some(Version(2)), Vec::new())));
+    boat = boat.crash();
+    boat.pass(60);
+    assert_eq!(boat.report().health.measurements.crashes_since(SIGNED_AT), Some(1));
+}
+
+#[test]
+fn a_crash_while_a_hold_keeps_the_boat_from_a_version_is_not_that_versions() {
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(600)).unwrap();
+    boat.stage(|_| {});
+    boat.pass(60);
+    boat = boat.crash();
+    boat.pass(100);
+    let crashes = boat.report().health.measurements.crashes_since(SIGNED_AT);
+    assert_eq!((boat.running(), crashes), (Some(2), Some(0)));
+}

@@ -15,20 +15,22 @@ pub(crate) struct Counting {
     countdowns: Countdowns,
     /// One save is under way at most, so that a disk which hangs piles none up.
     is_saving: bool,
+    counted_at: Time,
 }
 
 impl Counting {
     pub(super) fn resume(now: Time, saved: Option<&[u8]>) -> Self {
         let counts = saved.and_then(Counts::decode).unwrap_or_default();
-        Self { countdowns: Countdowns::resume(now, counts), is_saving: false }
+        Self { countdowns: Countdowns::resume(now, counts), is_saving: false, counted_at: now }
     }
 
-    /// Returns the counts, if it is time to save them and to tell the other shores.
+    /// Returns the counts, if it is time to save them and to tell the other shores. The `idle` waits have stood still since
+    /// the last call.
     pub fn count_down(
         &mut self,
         now: Time,
         state: &State,
-        ledgers: &Ledgers,
+        (ledgers, idle): (&Ledgers, &[Wait]),
         out: &mut Outputs<Event>,
     ) -> Option<Counts> {
         let holds = state
@@ -38,6 +40,8 @@ impl Counting {
             .chain(state.air_order.map(|it| it.wait()));
         let stages = ledgers.iter().flat_map(|ledger| ledger.staged());
         self.countdowns.follow(now, holds.chain(stages.filter_map(|(_, stage)| holdback_of(stage))));
+        let since = std::mem::replace(&mut self.counted_at, now);
+        idle.iter().for_each(|&wait| self.countdowns.stand_still(now, wait, since));
         let counts = self.countdowns.poll_counts(now)?;
         if !std::mem::replace(&mut self.is_saving, true) {
             out.job(Job::SaveCountdowns(counts.encode()));
@@ -64,7 +68,7 @@ impl Counting {
     }
 }
 
-fn holdback_of(stage: &Stage) -> Option<Wait> {
+pub(crate) fn holdback_of(stage: &Stage) -> Option<Wait> {
     (!stage.plan.lots.held.is_empty()).then_some(Wait::Holdback {
         release: stage.release,
         signed_at: stage.plan.signed_at.0,

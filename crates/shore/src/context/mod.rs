@@ -13,6 +13,7 @@ use driftnet_node::{Node, Outputs, Settings, Urgency};
 use driftnet_release::{Roster, TrackName, Trust, Version, verdict::Clock};
 use driftnet_store::{Contents, Noted};
 
+pub(crate) use self::counting::holdback_of;
 pub(crate) use self::track_facts::{TrackFacts, digest};
 use self::{counting::Counting, stage_clock::StageClock};
 use crate::{

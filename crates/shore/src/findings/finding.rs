@@ -164,7 +164,7 @@ fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) 
         Promote => (Verdict::Healthy, None),
         TossAgain(_) | Wait(Reason::Inconclusive) => (doubt(Doubt::Inconclusive), None),
         Wait(Reason::Soaking | Reason::Pinned | Reason::Moment) => (doubt(Doubt::Soaking), None),
-        Wait(Reason::Unheard) => (doubt(Doubt::Absent), None),
+        Wait(Reason::Unheard | Reason::Held | Reason::Died(_)) => (doubt(Doubt::Absent), None),
         Wait(Reason::Unmeasured(_)) => (doubt(Doubt::Unmeasured), None),
         Wait(Reason::Doubt(evidence)) => (doubt(Doubt::Suspect), Some(evidence.clone())),
     }

@@ -15,7 +15,10 @@ use driftnet_release::{
     BoatId, Epoch, HookFailure, Report, Stamp, State, Verified, Version, verdict::Measurements,
 };
 
-use super::boots::{Boots, Span};
+use super::{
+    boots::{Boots, Span},
+    last_words::Witnesses,
+};
 use crate::{
     log::Clones,
     timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, READING_DELAY, REPORT_EXPIRY, SERIAL_LEAD},
@@ -60,6 +63,7 @@ pub struct ReportTable {
     to_ask_again: Vec<BoatId>,
     /// The boats that have a clone, according to shore's log.
     clones: Clones,
+    pub(super) witnesses: Witnesses,
 }
 
 /// What a boat has said of a track that it only relays.
@@ -178,6 +182,7 @@ impl ReportTable {
             forbidden_since: BTreeMap::new(),
             to_ask_again: Vec::new(),
             clones: Clones::default(),
+            witnesses: Witnesses::default(),
         }
     }
 

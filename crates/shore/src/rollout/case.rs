@@ -1,7 +1,7 @@
 //! Turns the ledger and the boats' latest reports into the case that the verdict judges.
 
 use driftnet_release::{
-    BoatId, Release, Report, Roster, Score, Stage,
+    BoatId, Release, Report, Roster, Score, Stage, Waiting,
     verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, Shortfall},
 };
 
@@ -72,10 +72,12 @@ impl Judging {
             listening_since: track.cx.stage_clock.at_start(),
             in_transit_until: prospect.in_transit_until,
             paused_until: prospect.paused_until,
+            version: release.version.0.into(),
             stages: &stages,
             newer: &newer,
             newer_rolled_back: &newer_rolled_back,
-            still_fetching: &still_fetching(track, release, roster),
+            staying: &staying(track, release, roster),
+            last_words: &Vec::from_iter(track.reports.last_words()),
             held_before: &Vec::from_iter(
                 followed.iter().flat_map(|(_, stage)| stage.plan.lots.held.iter().map(BoatId)),
             ),
@@ -110,17 +112,23 @@ impl Judging {
     }
 }
 
-/// The boats that lack a part of the only release after this one that has staged them.
-fn still_fetching(track: TrackFacts, release: &Release, roster: &Roster) -> Vec<BoatId> {
+/// The boats that are on hold or wait, and those that lack a part of the only release after this one that has staged them.
+/// A boat on version 0.4.0 says that it waits even while a release keeps crashing it, but then names that as refused.
+fn staying(track: TrackFacts, release: &Release, roster: &Roster) -> Vec<BoatId> {
     let ledger = track.ledger;
     let newer = Vec::from_iter(ledger.releases().into_iter().take_while(|it| it.version > release.version));
-    let is_fetching = |report: &&Report| {
+    let is_fetching = |report: &Report| {
         let others = newer.iter().filter(|it| it.version != report.state.newest);
         let mut stages = others.flat_map(|it| ledger.stages(it)).map(with_its_audience);
         report.state.held_percent < 100 && !stages.any(|it| it.includes(report.boat))
     };
+    let is_staying = |report: &&Report| {
+        let Report { state, health, .. } = report;
+        let waits = health.is_held || health.may_switch.is_waiting() || state.waiting == Some(Waiting::Turn);
+        waits && state.refused.is_none() || is_fetching(report)
+    };
     let reports = roster.boats.iter().filter_map(|member| track.reports.current(member.id));
-    reports.filter(is_fetching).map(|report| report.boat).collect()
+    reports.filter(is_staying).map(|report| report.boat).collect()
 }
 
 /// Whether a finding at this share is about the stage. One that names no stage is about the first of its share.

@@ -1,6 +1,7 @@
 mod audience;
 mod case;
 mod cohort;
+mod holdback;
 mod recalls;
 mod retry;
 mod room;
@@ -12,6 +13,7 @@ mod voided_stages;
 pub(crate) use self::{
     audience::audience,
     cohort::{announce_cohort, draw_stage},
+    holdback::idle_holdbacks,
     retry::stage_to_retry,
     settings::{picks_to_note, settings_after, under_way},
     steering::{Move, step_after},

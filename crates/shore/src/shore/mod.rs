@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use driftnet_base::Time;
 use driftnet_history::{Filed, Filing};
 use driftnet_node::{Node, Notice, Output, Settings};
-use driftnet_release::{BoatId, Report, Signature, Stage, TrackName};
+use driftnet_release::{BoatId, LastWords, Report, Signature, Stage, TrackName};
 use driftnet_store::{Contents, Place};
 
 use crate::{
@@ -242,9 +242,12 @@ impl Shore {
         }
     }
 
-    /// Word of a split, and the pieces of a boat's log and of its journal, travel as reports too.
+    /// Word of a split or of a lost boat, and the pieces of a boat's log and of its journal, travel as reports too.
     fn handle_report(&mut self, bytes: &[u8]) {
         let cx = &self.cx;
+        if let Ok(words) = LastWords::verify(bytes, &cx.credentials.roster, cx.trust()) {
+            return self.tracks[words.track].reports.enter_last_words(words);
+        }
         let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
             self.fleet_troubles.note_stranger(cx, bytes);
             self.fleet_troubles.note_split(cx, bytes);

@@ -108,8 +108,10 @@ impl Shore {
     }
 
     fn count_down(&mut self) {
+        let idle = self.tracks.names().into_iter().flat_map(|name| rollout::idle_holdbacks(self.facts(name)));
+        let idle = Vec::from_iter(idle);
         let cx = &mut self.cx;
-        let counts = cx.counting.count_down(cx.now, &cx.state, cx.node.ledgers(), &mut cx.out);
+        let counts = cx.counting.count_down(cx.now, &cx.state, (cx.node.ledgers(), &idle), &mut cx.out);
         if let Some(counts) = counts.filter(|_| !cx.stands_alone()) {
             cx.backhaul.tell_shores(&Body::Countdowns(counts));
         }

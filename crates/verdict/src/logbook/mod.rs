@@ -4,8 +4,10 @@
 
 mod baselines;
 mod clock;
+mod crashes;
 mod fall;
 mod lone;
+mod mates;
 mod past;
 mod put_off;
 mod recovery;
@@ -15,13 +17,14 @@ mod saved;
 mod usual;
 mod voice;
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use driftnet_base::{BoatId, Time, seconds};
 
 use self::{
     clock::ShoreClock,
     lone::ScoreSource,
+    mates::Mates,
     past::Stint,
     recovery::Recovery,
     role::Role,
@@ -35,11 +38,8 @@ pub use self::{
 };
 use crate::{
     Clock, MOST_METRICS, Measurements, Stage,
-    constants::{
-        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, STILL_THERE_S,
-        WINDOW_SLOTS,
-    },
-    measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
+    constants::{BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, SLOTS, WINDOW_SLOTS},
+    measurements::{MOST_FAULTS_A_SLOT, Series, Tag},
 };
 
 /// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
@@ -59,6 +59,8 @@ pub struct Logbook {
     saved_at: Time,
     /// When the detector last loaded a version, in this start.
     loaded_at: Option<Time>,
+    /// The version that it is checking or loading.
+    trying: Option<u64>,
     recovery: Recovery,
     /// The date to give the fall, if the scores are still low when the recovery ends.
     relapse_at_s: u32,
@@ -71,9 +73,7 @@ pub struct Logbook {
     /// The level of each of the role's metrics when the boat last reported.
     said: [Option<f64>; MOST_METRICS],
     has_told_of_soak: bool,
-    lost: Vec<BoatId>,
-    /// When the boat heard of each staged version. A mate that had gone by then says nothing of it.
-    heard_of: BTreeMap<u64, Time>,
+    mates: Mates,
 }
 
 impl Logbook {
@@ -95,6 +95,7 @@ impl Logbook {
             has_changed: false,
             saved_at: now,
             loaded_at: None,
+            trying: None,
             recovery: Recovery::default(),
             relapse_at_s: 0,
             samples,
@@ -104,8 +105,7 @@ impl Logbook {
             failures: Vec::new(),
             said: [None; MOST_METRICS],
             has_told_of_soak: false,
-            lost: Vec::new(),
-            heard_of: BTreeMap::new(),
+            mates: Mates::default(),
         }
     }
 
@@ -118,11 +118,14 @@ impl Logbook {
     pub fn follow(&mut self, now: Time, releases: &[(u64, &[Stage])]) {
         let old = std::mem::replace(&mut self.role, Role::new(self.boat, self.saved.version, releases));
         let staged = releases.iter().filter(|(_, stages)| !stages.is_empty());
-        self.heard_of =
-            staged.map(|(version, _)| (*version, *self.heard_of.get(version).unwrap_or(&now))).collect();
+        self.mates.heard_of = staged
+            .map(|(version, _)| (*version, *self.mates.heard_of.get(version).unwrap_or(&now)))
+            .collect();
         let answerable =
             |role: &Role, mate: &BoatId| Some(role.answerable[role.mates.binary_search(mate).ok()?]);
-        self.lost.retain(|mate| answerable(&old, mate) == answerable(&self.role, mate));
+        self.mates.lost.retain(|it| {
+            it.version.is_some() || answerable(&old, &it.boat) == answerable(&self.role, &it.boat)
+        });
         for gone in old.stagings.iter().filter(|it| self.role.staging_of(Some(it.version)).is_none()) {
             let baseline = self.saved.baselines.iter().find(|it| it.stage == gone.stage());
             let crashes = baseline.filter(|it| !it.had_faults).map(|it| it.crashes);
@@ -159,6 +162,7 @@ impl Logbook {
             self.samples.clear();
         }
         self.saved.version = Some(version);
+        self.trying = None;
         if self.role.choose_metrics(Some(version)) {
             self.said = self.levels(now);
         }
@@ -259,39 +263,6 @@ impl Logbook {
         self.failures.push(now);
     }
 
-    /// The last start did not end in an orderly way. Call it once, after [`new`](Self::new) and
-    /// [`follow`](Self::follow).
-    pub fn note_crash(&mut self, now: Time) {
-        self.saved.crashes_ago_s.insert(0, 0);
-        self.saved.crashes_ago_s.truncate(SLOTS);
-        for baseline in &mut self.saved.baselines {
-            baseline.crashes = baseline.crashes.saturating_add(1);
-        }
-        self.has_changed = true;
-        self.voice.note_news(self.bad_news(now));
-    }
-
-    /// The boats that [`look_around`](Self::look_around) asks about.
-    pub fn group_mates(&self) -> &[BoatId] {
-        &self.role.mates
-    }
-
-    /// Notes which group mates have gone silent. `last_heard` says when the boat's own radio last heard another boat,
-    /// if it has since its start.
-    pub fn look_around(&mut self, now: Time, last_heard: impl Fn(BoatId) -> Option<Time>) {
-        let is_lost = |&(&mate, version): &(&BoatId, &u64)| {
-            let was_there = |&at: &Time| self.heard_of[version] - at <= seconds(STILL_THERE_S.into());
-            last_heard(mate).filter(was_there).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()))
-        };
-        let mut lost: Vec<_> = self.role.mates.iter().zip(&self.role.answerable).filter(is_lost).collect();
-        lost.sort_by_key(|&(_, &version)| Reverse(version));
-        let lost: Vec<_> = lost.into_iter().map(|(&mate, _)| mate).take(MOST_LOST).collect();
-        if lost.iter().any(|mate| !self.lost.contains(mate)) {
-            self.voice.note_news(Urgency::News);
-        }
-        self.lost = lost;
-    }
-
     /// Whether a switch should wait a little, because the boat has too few samples to compare the new version with.
     pub fn needs_baseline(&self, now: Time) -> bool {
         // One power cut says nothing of how long this run will last.
@@ -359,7 +330,7 @@ impl Logbook {
             faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
             series: self.role.metrics.iter().filter(|_| !gives_others).filter_map(series).collect(),
-            lost: self.lost.clone(),
+            lost: self.mates.lost.iter().map(|it| it.boat).collect(),
         }
     }
 

@@ -13,7 +13,7 @@ use crate::{
 const MOST_KEPT: usize = 2;
 
 impl Logbook {
-    /// Call while `may_switch` keeps the boat from this version.
+    /// Call while `may_switch`, a hold or a pause keeps the boat from this version.
     pub fn note_put_off(&mut self, now: Time, version: u64) {
         let Some(staging) = self.role.staging_of(Some(version)) else { return };
         if self.put_off(staging).is_none() {
@@ -63,6 +63,9 @@ impl Logbook {
             let is_whole = values.len() + 1 >= PRELUDE_SLOTS as usize;
             is_whole.then(|| (metric, (values.iter().sum::<f64>() / values.len() as f64) as f32))
         };
+        let first = self.role.staging_of(Some(version)).map(Staging::stage);
+        let crashes =
+            self.saved.baselines.iter().find(|it| Some(it.stage) == first).map_or(0, |it| it.crashes);
         let is_trusted = self.version_in_doubt(now).is_none();
         let period_s = self.sample_every.unwrap_or_default().as_secs().max(1) as u32;
         self.saved.baselines[at] = Baseline {
@@ -71,7 +74,7 @@ impl Logbook {
             version: self.saved.version,
             minutes_late: SinceStage::mark_of(self.clock.at(end).0.into()),
             had_faults: self.has_faults(now),
-            crashes: 0,
+            crashes,
             ..self.saved.baselines[at].clone()
         };
     }

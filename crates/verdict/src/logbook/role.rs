@@ -47,6 +47,8 @@ pub(super) struct Staging {
     pub version: u64,
     /// When the first stage that includes the boat was signed.
     pub signed_at: Clock,
+    /// Every stage that includes it.
+    pub stages: Vec<Tag>,
     pub soak_s: u32,
     pub metrics: Vec<(Tag, Metric)>,
     pub is_for_everyone: bool,
@@ -174,6 +176,12 @@ impl Staging {
         Some(Self {
             version: release.version,
             signed_at: release.staging(boat)?,
+            stages: release
+                .stages
+                .iter()
+                .filter(|it| it.includes(boat))
+                .map(|it| Tag::of_stage(it.plan.signed_at))
+                .collect(),
             soak_s: release.plan.soak_s,
             metrics: release.metrics().collect(),
             is_for_everyone: release.is_for_everyone(),

@@ -44,7 +44,7 @@ pub(super) struct Baseline {
     pub had_faults: bool,
     /// A boat that has only just started goes on measuring until it has enough samples, or switches.
     pub is_open: bool,
-    /// How often the boat has crashed since.
+    /// How often the boat has [crashed](super::crashes) since.
     pub crashes: u8,
 }
 

@@ -90,7 +90,10 @@ fn so_do_their_crashes_as_they_load_it() {
     voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
     for _ in 0..8 {
         assert!(!voyage.recalls(2, 30, well));
-        CANARIES.iter().for_each(|&boat| voyage.crash(boat));
+        for &boat in CANARIES {
+            voyage.try_out(boat, 3);
+            voyage.crash(boat);
+        }
     }
     voyage.roll_back(3);
     assert!(!voyage.recalls(2, 300, well));
@@ -121,16 +124,15 @@ fn a_newer_release_on_other_boats_ends_no_evidence_of_silence() {
     assert!(voyage.recalls(2, 60, well) && !voyage.is_sick(3));
 }
 
-/// A known limit: a report names the boats that have gone silent, but not since which release.
 #[test]
-#[should_panic(expected = "the silence was forgotten")]
 fn nor_does_one_on_the_same_boats() {
     let mut voyage = Voyage::new(16);
+    voyage.has_last_words = true;
     voyage.pin(2, CANARIES);
-    cut_off_the_canaries(&mut voyage);
+    CANARIES.iter().for_each(|&boat| voyage.die_loading(boat, 2));
     voyage.sail(90, well);
     voyage.pin(3, CANARIES);
-    assert!(voyage.recalls(2, 600, well), "the silence was forgotten");
+    assert!(voyage.recalls(2, 600, well) && !voyage.is_sick(3), "the silence was forgotten");
 }
 
 #[test]

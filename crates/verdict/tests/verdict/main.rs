@@ -2,6 +2,7 @@
 
 mod a_boat_keeps_a_logbook;
 mod a_boat_remembers_each_version;
+mod a_release_answers_only_once_it_is_tried;
 mod a_sickness_of_some_boats;
 mod a_stage_waits_for_safe_moments;
 mod both_sides_have_the_same_weather;

@@ -17,6 +17,10 @@ pub struct Voyage {
     pub boats: Vec<Vessel>,
     /// The versions that shore has found healthy.
     pub passed: BTreeSet<u64>,
+    /// Whether boats say what their lost mates had in hand, as those on version 0.4.0 do not.
+    pub has_last_words: bool,
+    /// The size of the stage that would follow, without which shore draws no more boats.
+    pub next_size: Option<usize>,
     stages: BTreeMap<u64, Vec<(Option<BitSet>, Plan)>>,
     rolled_back: BTreeSet<u64>,
 }
@@ -28,7 +32,12 @@ pub struct Vessel {
     /// Since when the boat has been cut off, both ways.
     pub away_since: Option<u32>,
     pub can_switch: bool,
+    /// `Waiting` or `Held`, if that keeps it from any newer version.
+    pub kept: Option<Runs>,
+    tries: BTreeMap<u64, u8>,
     report: Option<(u64, Measurements)>,
+    /// What went with that report.
+    said: (Option<Runs>, Vec<LastWord>),
 }
 
 impl Voyage {
@@ -38,11 +47,31 @@ impl Voyage {
             let mut logbook = Logbook::new(time(START), id, Some(seconds(10)), Saved::default());
             logbook.set_clock(time(START), Clock(START));
             logbook.note_load(time(START), 1);
-            Vessel { id, version: 1, logbook, away_since: None, can_switch: true, report: None }
+            Vessel {
+                id,
+                version: 1,
+                logbook,
+                away_since: None,
+                can_switch: true,
+                kept: None,
+                tries: BTreeMap::new(),
+                report: None,
+                said: (None, Vec::new()),
+            }
         };
         let (boats, metrics) = (tour(size).into_iter().map(vessel).collect(), vec![Metric::score(0.03)]);
         let (passed, stages, rolled_back) = Default::default();
-        let mut voyage = Self { now: START, metrics, soak_s: 300, boats, passed, stages, rolled_back };
+        let mut voyage = Self {
+            now: START,
+            metrics,
+            soak_s: 300,
+            boats,
+            passed,
+            has_last_words: false,
+            next_size: None,
+            stages,
+            rolled_back,
+        };
         voyage.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
         voyage
     }
@@ -50,8 +79,10 @@ impl Voyage {
     pub fn stage(&mut self, version: u64, size: usize, pinned: &[u16], style: Style) {
         let pinned = Vec::from_iter(pinned.iter().copied().map(BoatId));
         let order = Order { fleet: self.boats.len(), size, pinned: &pinned, named: &[], style };
+        let mut tour = tour(order.fleet);
+        tour.iter_mut().zip(&self.boats).for_each(|(it, boat)| it.is_heard = boat.said.0 != Some(Runs::Held));
         let earlier = self.views(|it| it == version);
-        let cohort = draw(&order, &earlier, &tour(order.fleet), &mut Rng::with_seed(version)).unwrap();
+        let cohort = draw(&order, &earlier, &tour, &mut Rng::with_seed(version)).unwrap();
         let plan =
             Plan { lots: cohort.lots, ..Plan::new(Clock(self.now), self.soak_s, self.metrics.clone()) };
         self.stages.entry(version).or_default().push((cohort.boats, plan));
@@ -76,9 +107,27 @@ impl Voyage {
         *logbook = Logbook::new(now, *id, Some(seconds(10)), logbook.take_unsaved(now).unwrap());
         logbook.set_clock(now, Clock(self.now));
         self.spread_the_news();
-        let Vessel { version, logbook, .. } = &mut self.boats[index];
+        let Vessel { version, logbook, tries, .. } = &mut self.boats[index];
+        tries.iter().for_each(|(&version, &count)| logbook.note_tries(version, count));
         logbook.note_crash(now);
         logbook.note_load(now, *version);
+    }
+
+    /// The boat hears of the newest stages, begins to check or load this version, and tells its neighbours.
+    pub fn try_out(&mut self, number: u16, version: u64) {
+        let could_switch = Vec::from_iter(self.boats.iter_mut().map(|it| std::mem::take(&mut it.can_switch)));
+        self.spread_the_news();
+        self.boats.iter_mut().zip(could_switch).for_each(|(boat, could)| boat.can_switch = could);
+        let boat = &mut self.boats[usize::from(number) - 1];
+        *boat.tries.entry(version).or_default() += 1;
+        boat.logbook.note_trying(time(self.now), Some(version));
+        self.tell_the_neighbours();
+    }
+
+    /// It does so, and is never heard again.
+    pub fn die_loading(&mut self, number: u16, version: u64) {
+        self.try_out(number, version);
+        self.boats[usize::from(number) - 1].away_since = Some(self.now);
     }
 
     /// The boat starts again with an empty logbook.
@@ -103,12 +152,14 @@ impl Voyage {
         for _ in 0..span_s / 10 {
             self.now += 10;
             let now = time(self.now);
+            self.tell_the_neighbours();
             for boat in &mut self.boats {
                 boat.logbook.note_sample(now, &health(boat));
                 if boat.away_since.is_none() {
                     boat.logbook
                         .look_around(now, |mate| Some(away[usize::from(mate.0) - 1].map_or(now, time)));
                     boat.report = Some((boat.version, boat.logbook.measurements(now)));
+                    boat.said = (boat.kept, boat.logbook.last_words().to_vec());
                 }
             }
         }
@@ -127,13 +178,19 @@ impl Voyage {
     }
 
     pub fn verdict(&self, version: u64) -> Verdict {
+        self.finding(version).verdict
+    }
+
+    pub fn finding(&self, version: u64) -> Finding {
+        let witnesses = self.boats.iter().filter(|_| self.has_last_words);
+        let last_words = witnesses.flat_map(|boat| boat.said.1.iter().map(|&word| (boat.id, word)));
         let boats = self.boats.iter().map(|boat| Boat {
             id: boat.id,
             runs: match boat.report.as_ref().map_or(1, |&(running, _)| running) {
                 running if self.rolled_back.contains(&running) => Runs::Unknown,
                 running if running > version => Runs::Newer,
                 running if running == version => Runs::This,
-                _ => Runs::Older,
+                _ => boat.said.0.unwrap_or(Runs::Older),
             },
             measurements: boat.report.as_ref().map(|(_, measurements)| measurements),
         });
@@ -145,17 +202,29 @@ impl Voyage {
             stages: &self.views(|it| it == version),
             newer: &self.views(|it| it > version && !self.rolled_back.contains(&it)),
             newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),
-            still_fetching: &[],
+            version,
+            staying: &Vec::from_iter(self.boats.iter().filter(|it| it.said.0.is_some()).map(|it| it.id)),
+            last_words: &Vec::from_iter(last_words),
             held_before: &[],
             positions: &[],
             is_gated: false,
             boats: &boats.collect::<Vec<_>>(),
-            next_size: None,
+            next_size: self.next_size,
             has_passed: self.passed.contains(&version),
             shortfalls: &[],
             preludes: &[],
         };
-        judge(&case).verdict
+        judge(&case)
+    }
+
+    fn tell_the_neighbours(&mut self) {
+        let now = time(self.now);
+        let heard = self.boats.iter().filter(|boat| boat.away_since.is_none() && self.has_last_words);
+        for (id, version) in
+            Vec::from_iter(heard.filter_map(|boat| Some((boat.id, boat.logbook.in_hand(now)?))))
+        {
+            self.boats.iter_mut().for_each(|boat| boat.logbook.note_in_hand(now, id, version));
+        }
     }
 
     fn spread_the_news(&mut self) {
@@ -167,7 +236,9 @@ impl Voyage {
             boat.logbook.follow(time(self.now), &live);
             let target = live.iter().rfind(|(_, stages)| stages.iter().any(|it| it.includes(boat.id)));
             let target = target.map_or(1, |&(version, _)| version);
-            if target != boat.version && boat.can_switch {
+            if target > boat.version && boat.kept.is_some() {
+                boat.logbook.note_put_off(time(self.now), target);
+            } else if target != boat.version && boat.can_switch {
                 boat.version = target;
                 boat.logbook.note_load(time(self.now), target);
             }

@@ -7,6 +7,7 @@
 //! The other files gather the facts for the choice, and [`timers`](super::timers) has every duration.
 
 mod answers;
+mod attempt;
 mod change;
 mod choice;
 mod ending;
