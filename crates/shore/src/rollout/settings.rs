@@ -12,7 +12,7 @@ use crate::{
     orders::{Named, Pick, Picks, Plan, Refusal, Rollout, Watch},
 };
 
-/// A rotation's entry has the picks of this many of a track's newest versions. A thief can stage thousands.
+/// A rotation's entry has the picks of this many of a track's versions: those in service, and then the newest. A thief can stage thousands.
 const MOST_NOTED: usize = 8;
 
 pub(super) fn settings(track: TrackFacts, version: Version) -> Plan {
@@ -102,7 +102,9 @@ pub(crate) fn picks_to_note(cx: &Context, record: &Content) -> Vec<(TrackName, V
         let voided = ledger.staged().filter(|(release, _)| {
             (release.epoch < epoch || rotation.keeps(release)) && !standing.contains(&release.id())
         });
-        let picks = voided.map(|(release, stage)| {
+        let mut voided = Vec::from_iter(voided);
+        voided.sort_by_key(|(release, _)| !ledger.in_service().any(|it| it == *release));
+        let picks = voided.into_iter().map(|(release, stage)| {
             (ledger.track(), release.version, Picks { pin: Vec::new(), ..picks_of(stage, &roster) })
         });
         noted.extend(picks.filter(|(.., picks)| *picks != Picks::default()).take(MOST_NOTED));

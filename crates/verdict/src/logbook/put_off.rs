@@ -31,7 +31,9 @@ impl Logbook {
     /// The second baselines that are still of use.
     pub(super) fn second_baselines(&self) -> Vec<Baseline> {
         let followed = self.role.stagings.iter().filter(|it| self.role.baselines.contains(&it.signed_at));
-        followed.filter_map(|it| self.put_off(it).cloned()).take(MOST_KEPT).collect()
+        let (running, others): (Vec<_>, Vec<_>) =
+            followed.partition(|it| Some(it.version) == self.saved.version);
+        running.into_iter().chain(others).filter_map(|it| self.put_off(it).cloned()).take(MOST_KEPT).collect()
     }
 
     /// The baseline that takes the place of the `first`. One that looks past a doubted version is not replaced.

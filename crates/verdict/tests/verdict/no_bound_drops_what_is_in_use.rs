@@ -100,3 +100,21 @@ fn trials_on_one_boat_leave_the_controls_their_baselines() {
         assert!(voyage.recalls(2, 200, |boat| if boat.version == 2 { 0.4 } else { WELL }), "{trials} trials");
     }
 }
+
+#[test]
+fn versions_that_wait_do_not_crowd_out_the_baseline_of_the_one_that_runs() {
+    for waiting in [1, 2] {
+        let mut voyage = Voyage::new(12);
+        voyage.pin(2, CANARIES);
+        voyage.boats[0].kept = Some(Runs::Waiting);
+        voyage.sail(400, |_| 0.7);
+        voyage.boats[0].kept = None;
+        voyage.sail(400, |_| 0.7);
+        voyage.boats[0].kept = Some(Runs::Waiting);
+        for version in 3..3 + waiting {
+            voyage.pin(version, CANARIES);
+            voyage.sail(100, |_| 0.7);
+        }
+        assert!(!voyage.boats[0].logbook.has_fallen(), "with {waiting} waiting");
+    }
+}
