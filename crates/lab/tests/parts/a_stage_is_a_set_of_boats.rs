@@ -125,7 +125,8 @@ fn a_holdback_is_named_when_the_rollout_is_complete_and_its_end_adds_no_other_bo
     let mut sea = Sea::calm();
     let (picks, hold_back) = (label(&mut sea, 100), Some(HoldBack { percent: None, for_s: 900 }));
     let mut sea = sea.begin(Plan { picks, hold_back, ..plan(&[100.0]) });
-    let until_unix_s = sea.shore.view().unix_s + u64::from(sea.trial().held_for_s.unwrap());
+    check!(sea, sea.sail_until(15 * MINUTE, well, |sea| sea.running(NEW).len() > 94 / 2).is_some());
+    let until_unix_s = sea.shore.view().unix_s + 900;
     check!(sea, sea.sail_until(15 * MINUTE, well, Sea::is_complete).is_some());
     let held = Vec::from_iter((1..=100).filter(|boat| !sea.canaries().contains(boat)));
     let told = sea.shore.view().audit.into_iter().find_map(|entry| entry.held_back).unwrap();

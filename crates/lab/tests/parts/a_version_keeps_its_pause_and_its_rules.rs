@@ -327,5 +327,5 @@ fn the_holdbacks_time_runs_only_while_most_other_boats_run_the_version() {
     sea.sail(20 * MINUTE, well);
     sea.on_hold.clear();
     let lasted_s = sea.sail_until(25 * MINUTE, well, |sea| unstaged(sea) == 0);
-    check!(sea, lasted_s.is_some_and(|it| it >= 1200), lasted_s);
+    check!(sea, lasted_s.is_some_and(|it| it.abs_diff(1200) <= 2), lasted_s);
 }
