@@ -4,8 +4,10 @@
 
 mod baselines;
 mod clock;
+mod crashes;
 mod fall;
 mod lone;
+mod mates;
 mod past;
 mod put_off;
 mod recovery;
@@ -15,18 +17,14 @@ mod saved;
 mod usual;
 mod voice;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{ops::Range, time::Duration};
 
 use driftnet_base::{BoatId, Time, seconds};
 
 use self::{
     clock::ShoreClock,
     lone::ScoreSource,
+    mates::Mates,
     past::Stint,
     recovery::Recovery,
     role::Role,
@@ -39,12 +37,9 @@ pub use self::{
     voice::{Radio, Urgency},
 };
 use crate::{
-    Clock, MOST_METRICS, Measurements, Metric, Stage,
-    constants::{
-        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, STILL_THERE_S,
-        WINDOW_SLOTS,
-    },
-    measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
+    Clock, MOST_METRICS, Measurements, Stage,
+    constants::{BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, SLOTS, WINDOW_SLOTS},
+    measurements::{MOST_FAULTS_A_SLOT, Series, Tag},
 };
 
 /// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
@@ -64,21 +59,21 @@ pub struct Logbook {
     saved_at: Time,
     /// When the detector last loaded a version, in this start.
     loaded_at: Option<Time>,
+    /// The version that it is checking or loading.
+    trying: Option<u64>,
     recovery: Recovery,
     /// The date to give the fall, if the scores are still low when the recovery ends.
     relapse_at_s: u32,
     samples: Samples,
     score_source: ScoreSource,
     has_succeeded: bool,
-    /// Every metric that `health` has given in this start.
-    given: BTreeSet<Tag>,
+    /// Until when baselines stay open for a metric that the boat had no room for before a stage named it.
+    catches_up_until: Time,
     failures: Vec<Time>,
     /// The level of each of the role's metrics when the boat last reported.
     said: [Option<f64>; MOST_METRICS],
     has_told_of_soak: bool,
-    lost: Vec<BoatId>,
-    /// When the boat heard of each staged version. A mate that had gone by then says nothing of it.
-    heard_of: BTreeMap<u64, Time>,
+    mates: Mates,
 }
 
 impl Logbook {
@@ -87,6 +82,8 @@ impl Logbook {
         for baseline in &mut saved.baselines {
             baseline.earlier = (baseline.means.clone(), baseline.samples);
         }
+        let mut samples = Samples::default();
+        samples.watch(std::iter::empty());
         Self {
             boat,
             sample_every,
@@ -98,17 +95,17 @@ impl Logbook {
             has_changed: false,
             saved_at: now,
             loaded_at: None,
+            trying: None,
             recovery: Recovery::default(),
             relapse_at_s: 0,
-            samples: Samples::default(),
+            samples,
             score_source: ScoreSource::default(),
             has_succeeded: false,
-            given: BTreeSet::new(),
+            catches_up_until: now,
             failures: Vec::new(),
             said: [None; MOST_METRICS],
             has_told_of_soak: false,
-            lost: Vec::new(),
-            heard_of: BTreeMap::new(),
+            mates: Mates::default(),
         }
     }
 
@@ -121,11 +118,14 @@ impl Logbook {
     pub fn follow(&mut self, now: Time, releases: &[(u64, &[Stage])]) {
         let old = std::mem::replace(&mut self.role, Role::new(self.boat, self.saved.version, releases));
         let staged = releases.iter().filter(|(_, stages)| !stages.is_empty());
-        self.heard_of =
-            staged.map(|(version, _)| (*version, *self.heard_of.get(version).unwrap_or(&now))).collect();
+        self.mates.heard_of = staged
+            .map(|(version, _)| (*version, *self.mates.heard_of.get(version).unwrap_or(&now)))
+            .collect();
         let answerable =
             |role: &Role, mate: &BoatId| Some(role.answerable[role.mates.binary_search(mate).ok()?]);
-        self.lost.retain(|mate| answerable(&old, mate) == answerable(&self.role, mate));
+        self.mates.lost.retain(|it| {
+            it.version.is_some() || answerable(&old, &it.boat) == answerable(&self.role, &it.boat)
+        });
         for gone in old.stagings.iter().filter(|it| self.role.staging_of(Some(it.version)).is_none()) {
             let baseline = self.saved.baselines.iter().find(|it| it.stage == gone.stage());
             let crashes = baseline.filter(|it| !it.had_faults).map(|it| it.crashes);
@@ -134,6 +134,10 @@ impl Logbook {
         }
         if old.watched != self.role.watched {
             self.voice.watch(now, self.role.watched.map(|(_, group)| group));
+        }
+        if self.samples.watch(self.role.measured.iter().map(|(_, it)| it.name.as_str())) {
+            let window = seconds((WINDOW_SLOTS[0] * self.slot_s()).into());
+            self.catches_up_until = now + window + self.sample_every.unwrap_or_default();
         }
         if old.metrics != self.role.metrics {
             self.said = self.levels(now);
@@ -155,9 +159,13 @@ impl Logbook {
         if is_revert {
             self.recovery = if self.was_well(now) { Recovery::default() } else { Recovery::begin(now) };
             self.forget_troubles();
-            self.samples = Samples::default();
+            self.samples.clear();
         }
         self.saved.version = Some(version);
+        self.trying = None;
+        if self.role.choose_metrics(Some(version)) {
+            self.said = self.levels(now);
+        }
         if let Some(left) = left {
             self.review_baselines(version, had_faults);
             self.samples.forget_usual();
@@ -194,7 +202,7 @@ impl Logbook {
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         let values = &self.score_source.note(values);
         self.has_succeeded = true;
-        self.given.extend(values.iter().map(|(name, _)| Tag::of_metric(name)));
+        self.samples.note_names(values);
         if !self.recovery.is_over(now, now >= self.settled_at()) {
             return self.note_sample_in_recovery(now, values);
         }
@@ -202,9 +210,7 @@ impl Logbook {
             self.saved.fell_at_s = Some(self.relapse_at_s);
             self.has_changed = true;
         }
-        let score = Tag::of_metric(Metric::SCORE);
-        let is_watched = |metric| metric == score || self.role.measured.contains(&metric);
-        self.samples.push(now, values, self.memory(), is_watched);
+        self.samples.push(now, values, self.memory());
         self.discard_false_score();
         if self.has_lost_a_metric(now) {
             self.note_failed_sample(now);
@@ -257,50 +263,19 @@ impl Logbook {
         self.failures.push(now);
     }
 
-    /// The last start did not end in an orderly way. Call it once, after [`new`](Self::new) and
-    /// [`follow`](Self::follow).
-    pub fn note_crash(&mut self, now: Time) {
-        self.saved.crashes_ago_s.insert(0, 0);
-        self.saved.crashes_ago_s.truncate(SLOTS);
-        for baseline in &mut self.saved.baselines {
-            baseline.crashes = baseline.crashes.saturating_add(1);
-        }
-        self.has_changed = true;
-        self.voice.note_news(self.bad_news(now));
-    }
-
-    /// The boats that [`look_around`](Self::look_around) asks about.
-    pub fn group_mates(&self) -> &[BoatId] {
-        &self.role.mates
-    }
-
-    /// Notes which group mates have gone silent. `last_heard` says when the boat's own radio last heard another boat,
-    /// if it has since its start.
-    pub fn look_around(&mut self, now: Time, last_heard: impl Fn(BoatId) -> Option<Time>) {
-        let is_lost = |&(&mate, version): &(&BoatId, &u64)| {
-            let was_there = |&at: &Time| self.heard_of[version] - at <= seconds(STILL_THERE_S.into());
-            last_heard(mate).filter(was_there).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()))
-        };
-        let mut lost: Vec<_> = self.role.mates.iter().zip(&self.role.answerable).filter(is_lost).collect();
-        lost.sort_by_key(|&(_, &version)| Reverse(version));
-        let lost: Vec<_> = lost.into_iter().map(|(&mate, _)| mate).take(MOST_LOST).collect();
-        if lost.iter().any(|mate| !self.lost.contains(mate)) {
-            self.voice.note_news(Urgency::News);
-        }
-        self.lost = lost;
-    }
-
     /// Whether a switch should wait a little, because the boat has too few samples to compare the new version with.
     pub fn needs_baseline(&self, now: Time) -> bool {
         // One power cut says nothing of how long this run will last.
         let keeps_crashing = |it: &Baseline| it.crashes > 1 || it.crashes > 0 && self.has_faults(now);
-        let is_thin =
-            |it: &Baseline| it.means.is_empty() || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE;
+        let is_catching_up = now < self.catches_up_until;
+        let is_thin = |it: &Baseline| {
+            it.means.is_empty() || is_catching_up || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE
+        };
         let is_loading = self.loaded_at.is_none() && now - self.started_at < seconds(BOOT_S.into());
         // The sample that shows a recovery does not count.
         let runs = 2 + u32::from(self.recovery.is_on(now));
         let may_come = self.sample_every.is_some_and(|every| {
-            is_loading || self.is_booting(now) || now < self.settled_at() + runs * every
+            is_loading || is_catching_up || self.is_booting(now) || now < self.settled_at() + runs * every
         });
         may_come && self.saved.baselines.iter().any(|it| it.is_open && is_thin(it))
     }
@@ -340,7 +315,7 @@ impl Logbook {
         let end = self.clock.last_beat(now, slot_s, 0);
         // Shore takes a baseline with no value since for a `health` that cannot be started. This one prints other things.
         let gives_others =
-            self.has_succeeded && !self.role.metrics.iter().any(|it| self.given.contains(&it.0));
+            self.has_succeeded && !self.role.metrics.iter().any(|it| self.samples.was_given(it.0));
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
             Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, slot_s))
@@ -355,7 +330,7 @@ impl Logbook {
             faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
             series: self.role.metrics.iter().filter(|_| !gives_others).filter_map(series).collect(),
-            lost: self.lost.clone(),
+            lost: self.mates.lost.iter().map(|it| it.boat).collect(),
         }
     }
 
@@ -393,7 +368,7 @@ impl Logbook {
     fn has_lost_a_metric(&self, now: Time) -> bool {
         let Some(running) = self.role.staging_of(self.saved.version) else { return false };
         running.metrics.iter().any(|&(tag, _)| {
-            self.given.contains(&tag)
+            self.samples.was_given(tag)
                 && self.samples.since(tag, now).next().is_none()
                 && self.baseline_for(running).is_some_and(|it| it.mean(tag).is_some())
         })
