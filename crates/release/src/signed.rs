@@ -87,6 +87,7 @@ pub(crate) mod kind {
     pub const PAUSE: u8 = 90;
     pub const PAUSE_RECEIPT: u8 = 91;
     pub const POSTSCRIPT: u8 = 100;
+    pub const LAST_WORDS: u8 = 110;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Alert, Change, Evidence, Fault, Reason, Rule};
+use crate::{Alert, Change, Crowding, Evidence, Fault, MOST_METRICS, Reason, Rule};
 
 impl Display for Evidence {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -60,6 +60,16 @@ impl Display for Reason {
             }
             Self::Pinned => f.write_str("a pinned boat has not run the release for the whole soak"),
             Self::Moment => f.write_str("staged boats are waiting for a safe moment to switch"),
+            Self::Held => {
+                f.write_str("too many of the stage's boats are on hold for the rest to show it healthy")
+            }
+            Self::Died(boats) => {
+                write!(
+                    f,
+                    "{} of the staged boats fell silent while checking or loading the release",
+                    boats.len()
+                )
+            }
             Self::Unheard => {
                 f.write_str("too few of the boats that the verdict needs have been heard lately")
             }
@@ -86,6 +96,11 @@ impl Display for Alert {
                 "{} got worse on the release, and shore cannot tell whether the release is the cause",
                 boats(fallen.len())
             ),
+            Self::Strayed(strayed) => write!(
+                f,
+                "{} fallen silent since the stage, and nothing shows that the release had been loaded there",
+                boats(strayed.len())
+            ),
             Self::Unheard(unheard) => {
                 write!(
                     f,
@@ -93,6 +108,17 @@ impl Display for Alert {
                     boats(unheard.len())
                 )
             }
+        }
+    }
+}
+
+impl Display for Crowding {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::TooMany(names) => {
+                write!(f, "a report has room for {MOST_METRICS} metrics, and would need {}", names.join(", "))
+            }
+            Self::Alike(one, other) => write!(f, "a report cannot tell the metrics {one} and {other} apart"),
         }
     }
 }

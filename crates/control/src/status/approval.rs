@@ -8,12 +8,23 @@ use super::words;
 pub const RULE_MAY_BE_LOST: &str = "The rule of two people is off, but shore may have lost it, and no boat has said whether \
     it was on. Give `driftnet two-people on` or `off`.";
 
+/// Of the versions that wait, besides that of the rollout under way.
+const MOST_SHOWN: usize = 3;
+
 /// Nothing, unless the rule is on or may have been.
 pub fn lines(fleet: &FleetView) -> Vec<String> {
     let waits = |it: &Unapproved| format!("Version {} awaits approval. {}", it.version, about(it));
     let rule = fleet.needs_two_people.then(|| "Each version needs a second person's approval.".into());
+    let is_shown =
+        |&(at, it): &(usize, &Unapproved)| at < MOST_SHOWN || fleet.rollout_of(it.version).is_some();
+    let (shown, others): (Vec<_>, Vec<_>) = fleet.unapproved.iter().enumerate().partition(is_shown);
+    let others = match others.len() {
+        0 => None,
+        1 => Some("One older version awaits approval too.".into()),
+        count => Some(format!("{count} older versions await approval too.")),
+    };
     let doubt = fleet.may_have_lost_two_people.then(|| RULE_MAY_BE_LOST.into());
-    rule.into_iter().chain(doubt).chain(fleet.unapproved.iter().map(waits)).collect()
+    rule.into_iter().chain(doubt).chain(shown.into_iter().map(|(_, it)| waits(it))).chain(others).collect()
 }
 
 pub fn about(Unapproved { digest, publishers, .. }: &Unapproved) -> String {

@@ -41,9 +41,10 @@ impl Operator {
 
     /// Call at each turn of the loop, since another shore may have made or revoked a token.
     pub fn share_tokens(&self, node: &Station) {
-        node.tokens().into_iter().for_each(|tokens| self.access.update(tokens, node.takes_tokens()));
+        node.tokens()
+            .into_iter()
+            .for_each(|tokens| self.access.update(tokens, node.takes_tokens(), node.revoked_if_cut_off()));
         self.access.set_awaited_witnesses(node.awaited_witnesses());
-        self.access.set_needs_two_people(node.needs_two_people());
     }
 
     pub fn serve(
@@ -57,9 +58,10 @@ impl Operator {
             return answer.send(Reply::Refused(unknown.to_string()));
         }
         let (ticket, to_show) = match request {
-            VerifiedRequest::About(about) => {
-                return answer
-                    .send(Reply::About(About { is_fit_for_orders: node.is_fit_for_orders(now), ..about }));
+            VerifiedRequest::About(about, caller) => {
+                let why_no_stages = node.why_no_stages(&caller).map(|why| why.to_string());
+                let is_fit_for_orders = node.is_fit_for_orders(now);
+                return answer.send(Reply::About(About { is_fit_for_orders, why_no_stages, ..about }));
             }
             VerifiedRequest::Status { patience, is_poll } => {
                 node.begin_question(now);
@@ -111,6 +113,9 @@ impl Operator {
         now: Time,
     ) -> Time {
         let may_answer = |node: &Station, it: &Question| node.may_answer(now, it.asked_at, it.patience);
+        for (&ticket, _) in self.waiting.iter().filter(|(_, (answer, _))| !answer.is_awaited()) {
+            node.handle_caller_gone(ticket);
+        }
         self.questions.retain(|it| it.answer.is_awaited());
         if let Some((question, is_poll)) = self.questions.take(now, |it| may_answer(node, it)) {
             let began = Instant::now();

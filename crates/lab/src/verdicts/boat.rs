@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use driftnet_base::{Time, seconds};
-use driftnet_verdict::{Clock, Logbook, Measurements, Metric, Radio, Runs, Saved, turn};
+use driftnet_verdict::{Clock, LastWord, Logbook, Measurements, Metric, Radio, Runs, Saved, turn};
 
 use super::{
     detector::{Detector, SECOND_METRIC, Start},
@@ -16,6 +16,9 @@ use super::{
 const HEARTBEAT_S: f64 = 600.0;
 /// The delta moves, and has the air, for this long after a release's first stage.
 const BUSY_S: i32 = 200;
+const LOOK_EVERY_S: i32 = 3 * TICK;
+/// How often a neighbour misses all the frames that say what a boat has in hand.
+const WORDS_LOST: f64 = 0.1;
 /// What the clocks of shore and the boats read at the first stage.
 const EPOCH: i32 = 100_000;
 
@@ -40,20 +43,34 @@ pub struct Boat {
     said: State,
     /// When the radio last heard each group mate.
     mates: Vec<(usize, i32)>,
+    word: Option<(i32, u64)>,
+    /// The version that it was checking or loading in the last tick.
+    tried: Option<u64>,
+}
+
+/// What a boat's neighbours can hear of it.
+#[derive(Clone, Copy)]
+pub struct Signal {
+    is_silent: bool,
+    /// When it last said what it had in hand, and the version.
+    word: Option<(i32, u64)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct State {
     pub running: Option<usize>,
     refused: Option<usize>,
-    is_held: bool,
-    is_waiting: bool,
+    pub is_held: bool,
+    pub is_waiting: bool,
+    /// Whether a pause of deliveries keeps the newest release that has staged the boat from it.
+    pub is_fetching: bool,
 }
 
 #[derive(Clone)]
 pub struct Report {
     pub state: State,
     pub measurements: Measurements,
+    pub last_words: Vec<LastWord>,
     /// The truth, which the judge does not see: the report tells of a gross fall that the running release causes.
     pub has_gross_fall: bool,
 }
@@ -93,22 +110,28 @@ impl Boat {
             heartbeat_at: now,
             said: State::default(),
             mates: Vec::new(),
+            word: None,
+            tried: None,
         };
         boat.start(world, now, Start::Orderly);
         boat
     }
 
-    pub fn is_silent(&self) -> bool {
+    fn is_silent(&self) -> bool {
         self.is_off || self.detector.died_at.is_some()
     }
 
-    /// Lives for one tick, and returns the report that leaves, if one does. `is_silent` tells of the other boats.
+    pub fn signal(&self) -> Signal {
+        Signal { is_silent: self.is_silent(), word: self.word }
+    }
+
+    /// Lives for one tick, and returns the report that leaves, if one does. `signals` tell of the other boats.
     pub fn tick(
         &mut self,
         world: &World,
         now: i32,
         news: &News,
-        is_silent: &[bool],
+        signals: &[Signal],
         squall: f64,
     ) -> Option<Report> {
         let is_off =
@@ -118,18 +141,28 @@ impl Boat {
             return None;
         }
         let is_repaired = self.detector.died_at.take_if(|at| now - *at >= world.story.repair_s).is_some();
-        if was_off || is_repaired {
+        let is_cycled = world.story.power_cycles.contains(&now) && self.seems_stuck(world, now);
+        if was_off || is_repaired || is_cycled {
             self.detector.note_start(now);
-            self.start(world, now, if is_repaired { Start::AfterCrash } else { Start::Orderly });
+            self.start(world, now, if is_repaired || is_cycled { Start::AfterCrash } else { Start::Orderly });
         }
         let mut wanted = self.detector.running;
-        if !self.is_silent() {
+        let was_alive = !self.is_silent();
+        if was_alive {
             self.hear(world, now, news.ledger);
             wanted = self.wanted(world, now);
         }
         let tick = self.detector.tick(world, now, &self.ledger, wanted, squall);
+        if was_alive {
+            self.tried = tick.tried.map(|it| version(Some(it)));
+            self.logbook.note_trying(time(now), self.tried);
+            self.word = self.logbook.in_hand(time(now)).map(|version| (now, version));
+        }
         if self.is_silent() {
             return None;
+        }
+        if let Some(next) = self.next().filter(|_| world.is_absent(self.number, Absence::Held, now)) {
+            self.logbook.note_put_off(time(now), version(Some(next)));
         }
         if self.detector.put_off.is_some() {
             self.logbook.note_put_off(time(now), version(self.detector.put_off));
@@ -152,8 +185,8 @@ impl Boat {
                 None => self.logbook.note_failed_sample(time(now)),
             }
         }
-        if now % (3 * TICK) == 0 {
-            self.look_around(world, now, is_silent);
+        if now % LOOK_EVERY_S == 0 {
+            self.look_around(world, now, signals);
         }
         self.save(now);
         self.report(world, now, news.is_asked)
@@ -173,6 +206,7 @@ impl Boat {
         self.follow(now);
         self.logbook.note_load(time(now), version(self.detector.running));
         if start == Start::AfterCrash {
+            self.logbook.note_trying(time(now), self.tried.take());
             self.logbook.note_crash(time(now));
         }
         self.mates.clear();
@@ -201,6 +235,22 @@ impl Boat {
         }
     }
 
+    /// The newest live release that has staged the boat, unless it runs that.
+    fn next(&self) -> Option<usize> {
+        live(&self.ledger)
+            .rfind(|&it| self.switch_at[it] < NEVER)
+            .filter(|&it| Some(it) > self.detector.running)
+    }
+
+    fn is_fetching(&self, world: &World, now: i32) -> bool {
+        self.next().is_some_and(|it| now < world.sent_at(self.ledger[it].began_at))
+    }
+
+    fn seems_stuck(&self, world: &World, now: i32) -> bool {
+        let is_held = self.next().is_some() && world.is_absent(self.number, Absence::Held, now);
+        !self.is_silent() && (is_held || self.detector.put_off.is_some() || self.is_fetching(world, now))
+    }
+
     /// The newest live release whose turn has come. Nothing delays a revert.
     fn wanted(&self, world: &World, now: i32) -> Option<usize> {
         let waits =
@@ -210,7 +260,7 @@ impl Boat {
         due.rfind(|&it| Some(it) <= self.detector.running || !waits())
     }
 
-    fn look_around(&mut self, world: &World, now: i32, is_silent: &[bool]) {
+    fn look_around(&mut self, world: &World, now: i32, signals: &[Signal]) {
         let story = &world.story;
         let is_behind_relay = |boat: usize| world.boats.get(boat).is_some_and(|fate| fate.is_behind_relay);
         // The relay itself is the first boat behind it.
@@ -218,8 +268,18 @@ impl Boat {
         if is_relay && story.relay.1 == Relay::DropsStaged {
             return self.logbook.look_around(time(now), |_| Some(Time::default()));
         }
-        for mate in self.logbook.group_mates().iter().map(|&mate| index(mate)) {
-            if !is_silent[mate] && world.hears(self.number, mate, now) {
+        for at in 0..self.logbook.group_mates().len() {
+            let mate = index(self.logbook.group_mates()[at]);
+            let Signal { is_silent, word } = signals[mate];
+            let is_heard = |&(said_at, _): &(i32, u64)| {
+                now - said_at <= LOOK_EVERY_S
+                    && world.hears(self.number, mate, said_at)
+                    && world.throw(Throw::Word, self.number, said_at + mate as i32 % TICK) >= WORDS_LOST
+            };
+            if let Some((said_at, version)) = word.filter(is_heard) {
+                self.logbook.note_in_hand(time(said_at), id(mate), version);
+            }
+            if !is_silent && world.hears(self.number, mate, now) {
                 match self.mates.iter_mut().find(|(known, _)| *known == mate) {
                     Some((_, heard_at)) => *heard_at = now,
                     None => self.mates.push((mate, now)),
@@ -243,13 +303,19 @@ impl Boat {
             self.prompt(now);
             return None;
         }
-        let radio =
-            Radio { is_asked, is_busy: self.ledger.last().is_some_and(|it| now - it.began_at < BUSY_S) };
+        let radio = Radio {
+            is_asked,
+            is_busy: self
+                .ledger
+                .last()
+                .is_some_and(|it| (0..BUSY_S).contains(&(now - world.sent_at(it.began_at)))),
+        };
         let state = State {
             running: self.detector.running,
             refused: live(&self.ledger).rfind(|&it| self.detector.stints[it].refuses),
             is_held: world.is_absent(self.number, Absence::Held, now),
             is_waiting: self.detector.put_off.is_some(),
+            is_fetching: self.is_fetching(world, now),
         };
         let has_news = self.said != state || now >= self.heartbeat_at;
         if !has_news && self.logbook.report_due(time(now), radio).is_none() {
@@ -260,6 +326,7 @@ impl Boat {
             now + (HEARTBEAT_S * (2.0 + 2.0 * world.throw(Throw::List, self.number, now)) / 3.0) as i32;
         self.logbook.note_reported(time(now));
         let measurements = self.logbook.measurements(time(now));
-        Some(Report { state, measurements, has_gross_fall: self.detector.has_fallen_grossly() })
+        let last_words = self.logbook.last_words().to_vec();
+        Some(Report { state, measurements, last_words, has_gross_fall: self.detector.has_fallen_grossly() })
     }
 }

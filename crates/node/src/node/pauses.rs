@@ -118,11 +118,13 @@ impl Node {
             }
             // A boat that has just started, or is about to be sent a stage, must hear of a pause before it switches.
             Message::Challenge(_) => self.remind_of_pauses(place),
-            &Message::Hello(digest) if !self.pauses.voices.is_empty() && digest != self.ledgers.digest() => {
-                if now >= self.pauses.remind_again_at {
-                    self.pauses.remind_again_at = now + timers::PAUSE_REMINDER_GAP;
-                    self.remind_of_pauses(place);
-                }
+            &Message::Hello(digest)
+                if !self.pauses.voices.is_empty()
+                    && now >= self.pauses.remind_again_at
+                    && digest != self.ledgers.digest() =>
+            {
+                self.pauses.remind_again_at = now + timers::PAUSE_REMINDER_GAP;
+                self.remind_of_pauses(place);
             }
             _ => {}
         }

@@ -107,6 +107,6 @@ fn key_for(message: &Message) -> Key {
         Question(_) | Challenge(_) | Testimony(_) | Checkpoint(_) | RollCall(_) => Key::Newest,
         OtherTraffic(_) | AirOrder(_) | Pause(_) => Key::Newest,
         Postscript(_) => Key::Newest,
-        Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
+        InHand(..) | Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
     }
 }

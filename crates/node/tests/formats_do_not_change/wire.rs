@@ -226,6 +226,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600, left_s: Some(300) }),
         ),
         ("pause", Message::Pause("pause".into())),
+        ("in_hand", Message::InHand(Some(Version(300)), vec![("sonar".parse().unwrap(), Version(2))])),
         ("postscript", Message::Postscript("postscript".into())),
     ]
 }

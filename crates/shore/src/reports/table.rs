@@ -18,6 +18,7 @@ use driftnet_release::{
 use super::{
     boots::{Boots, Span},
     confirmations::Confirmations,
+    last_words::Witnesses,
 };
 use crate::{
     log::Clones,
@@ -64,6 +65,7 @@ pub struct ReportTable {
     pub(crate) confirmations: Confirmations,
     /// The boats that have a clone, according to shore's log.
     clones: Clones,
+    pub(super) witnesses: Witnesses,
 }
 
 /// What a boat has said of a track that it only relays.
@@ -183,6 +185,7 @@ impl ReportTable {
             to_ask_again: Vec::new(),
             confirmations: Confirmations::default(),
             clones: Clones::default(),
+            witnesses: Witnesses::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 mod boat;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Deref, DerefMut},
 };
 
@@ -17,10 +17,12 @@ use self::boat::Boat;
 use crate::{
     backhaul,
     cluster::Patience,
+    decisions::approval,
     findings::Unproven,
     keys::{Credentials, SigningRequest},
     log::Token,
     orders::{Caller, Order, Refusal, TokenHash},
+    proof::Proof,
     recovery::Bookmark,
     shore::Shore,
     view::{BoatLog, Event, FleetView},
@@ -67,7 +69,8 @@ impl Station {
         }
     }
 
-    /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in.
+    /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in. Hand shore a bundle's stages
+    /// after the rest of it, and apart, since they wait for their turn and may be refused.
     pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
         match self {
             Self::Boat(boat) => boat.node.submit(now, bundle),
@@ -111,6 +114,13 @@ impl Station {
         }
     }
 
+    /// Call if whoever gave an order has stopped waiting for its answer. A rollback is then tried until it is signed.
+    pub fn handle_caller_gone(&mut self, ticket: Ticket) {
+        if let Self::Shore(shore) = self {
+            shore.handle_caller_gone(ticket);
+        }
+    }
+
     pub fn poll_output(&mut self) -> Option<Output<Event>> {
         match self {
             Self::Boat(boat) => Some(boat.poll_output()?.map_event(Event::Node)),
@@ -139,9 +149,18 @@ impl Station {
         if let Self::Shore(shore) = self { Some(&shore.context().state.tokens.valid) } else { None }
     }
 
-    /// Whether this is a shore at which each version needs a second person's approval.
-    pub fn needs_two_people(&self) -> bool {
-        matches!(self, Self::Shore(shore) if shore.context().state.approvals.are_required)
+    /// Why the station would refuse stages that this caller handed in, and that it lacks.
+    pub fn why_no_stages(&self, who: &Caller) -> Option<Refusal> {
+        let Self::Shore(shore) = self else { return None };
+        approval::check_may_import_stages(&shore.context().state, Some(who)).err()
+    }
+
+    /// At one of several shores that reaches no majority, the tokens that it knows to be revoked. Any other that it lacks may
+    /// have been made since.
+    pub fn revoked_if_cut_off(&self) -> Option<&VecDeque<TokenHash>> {
+        let Self::Shore(shore) = self else { return None };
+        let Proof { cx, cluster, .. } = shore.proof();
+        (!cluster?.has_majority(cx.now)).then_some(&cx.state.tokens.revoked)
     }
 
     /// Whether any token may be accepted. One of several shores must first have read their log.

@@ -13,6 +13,7 @@ mod instructions;
 mod own_orders;
 mod own_stages;
 mod pauses;
+mod refused_rollbacks;
 mod releases;
 mod settings;
 mod snapshots;

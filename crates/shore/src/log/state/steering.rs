@@ -3,17 +3,20 @@
 //! A pause belongs to a version, and lasts until it is resumed or rolled back. It outlasts the rollout, since shore would
 //! otherwise go on with that version by itself: when the rollout is begun again, or when its holdback is over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{pauses::Pauses, settings::Settings};
+use super::{pauses::Pauses, refused_rollbacks::RefusedRollbacks, settings::Settings};
 use crate::{
     findings::Alert,
     log::{AuditAction, Author, Ending, Entry, Position},
-    orders::{Named, Picks, Rollout},
+    orders::{Named, Picks, Refusal, Rollout},
 };
+
+/// With more than these, a pause counts as not its publisher's alone.
+const MOST_PAUSERS: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -22,11 +25,17 @@ pub(crate) struct Steering {
     /// The paused versions, but for that of the rollout under way.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     also_paused: BTreeSet<Version>,
+    /// For each paused version, all who have paused it since it was last resumed. It has no entry here if shore itself is
+    /// among them, or if the log cannot tell.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    paused_by: BTreeMap<Version, BTreeSet<String>>,
     /// The versions that have been resumed since the last restore.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     resumed: BTreeSet<Version>,
     #[serde(skip_serializing_if = "Settings::is_unused")]
     settings: Settings,
+    #[serde(skip_serializing_if = "RefusedRollbacks::is_unused")]
+    pub refused_rollbacks: RefusedRollbacks,
     #[serde(skip_serializing_if = "Pauses::is_unused")]
     pub pauses: Pauses,
     /// A release later than 0.2.0 has written to this log, and from then on no beginning ends a pause.
@@ -57,8 +66,12 @@ impl Steering {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let (at, version) = (entry.position(), entry.version);
         self.settings.apply(entry, self.rollout.as_ref().filter(|it| it.version == version));
+        self.refused_rollbacks.apply(entry);
         self.pauses.apply(entry);
         self.keeps_pauses |= entry.basis.keeps_pause;
+        if entry.action == AuditAction::Paused {
+            self.note_pauser(version, entry.who.as_ref());
+        }
         match &entry.action {
             AuditAction::Began(plan) => {
                 let paused = self.keeps_pauses && self.is_paused(version);
@@ -109,6 +122,37 @@ impl Steering {
             AuditAction::Amended { number, .. } => _ = self.next_amendment.get_or_insert(*number),
             _ => {}
         }
+        self.tidy(entry.basis.forgotten_before);
+    }
+
+    /// Call before the pause takes effect.
+    fn note_pauser(&mut self, version: Version, who: Option<&String>) {
+        let earlier =
+            if self.is_paused(version) { self.paused_by.remove(&version) } else { Some(BTreeSet::new()) };
+        if let (Some(mut pausers), Some(who)) = (earlier.filter(|it| it.len() < MOST_PAUSERS), who) {
+            pausers.insert(who.clone());
+            self.paused_by.insert(version, pausers);
+        }
+    }
+
+    /// Whose pauses a resume of this version would end. `None` if it may end one of shore's own, or one that the log lacks.
+    pub fn pausers(&self, version: Version) -> Option<BTreeSet<String>> {
+        match self.is_paused(version) {
+            true => self.paused_by.get(&version).cloned(),
+            false => self.rollout_of(version).map(|_| BTreeSet::new()),
+        }
+    }
+
+    /// Refuses an order that names more boats than the settings have room for.
+    pub fn check_room_for(&self, version: Version, order: &Named) -> Result<(), Refusal> {
+        self.settings.check_room_for(version, order)
+    }
+
+    fn tidy(&mut self, forgotten_before: Option<Version>) {
+        let mut paused_by = std::mem::take(&mut self.paused_by);
+        paused_by.retain(|&version, _| self.is_paused(version));
+        self.paused_by = paused_by;
+        self.settings.trim(self.rollout.as_ref().map(|it| it.version), forgotten_before);
     }
 
     /// Pauses this `track` again after an entry whose writer did not know of a restore, and so of what that may have lost.
@@ -179,8 +223,19 @@ impl Steering {
         merged.also_paused.extend(earlier.also_paused.iter().filter(|&&it| later.rollout_of(it).is_none()));
         merged.resumed.extend(&earlier.resumed);
         merged.settings.merge(&earlier.settings);
+        merged.refused_rollbacks.merge(&earlier.refused_rollbacks);
         merged.pauses.merge(&earlier.pauses);
         merged.keeps_pauses |= earlier.keeps_pauses;
+        // Either side may lack the other's pause, unless both end with the same one.
+        let (one, other) = (&later.paused_by, &earlier.paused_by);
+        merged
+            .paused_by
+            .extend(other.iter().filter(|_| one.is_empty()).map(|(&version, it)| (version, it.clone())));
+        merged.paused_by.retain(|&version, _| {
+            let is_paused_in_both = later.is_paused(version) && earlier.is_paused(version);
+            !is_paused_in_both || later.switch == earlier.switch || one.get(&version) == other.get(&version)
+        });
+        merged.tidy(None);
         merged
     }
 
@@ -189,6 +244,9 @@ impl Steering {
     }
 
     fn flip(&mut self, switch: Switch) {
+        if switch.version.is_none() {
+            self.paused_by.clear();
+        }
         match &mut self.rollout {
             Some(rollout) if switch.version.is_some_and(|version| version != rollout.version) => return,
             Some(rollout) => rollout.paused = switch.paused,
@@ -197,5 +255,35 @@ impl Steering {
         }
         self.is_stuck &= switch.paused;
         (self.switch, self.is_pause_disputed) = (switch, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{log::State, orders::Plan};
+
+    const TWO: Version = Version(2);
+
+    fn paused_by(count: usize) -> Vec<Entry> {
+        let pauses = (0..count)
+            .map(|at| Entry { who: Some(at.to_string()), ..Entry::new(0, TWO, AuditAction::Paused) });
+        let entries = [Entry::new(0, TWO, AuditAction::Began(Plan::default()))].into_iter().chain(pauses);
+        (1..).zip(entries).map(|(serial, entry)| Entry { serial, ..entry }).collect()
+    }
+
+    #[test]
+    fn a_pause_with_more_givers_than_fit_needs_a_second_person() {
+        let pausers = |count| State::of(&paused_by(count)).steering.pausers(TWO).map(|it| it.len());
+        assert_eq!([MOST_PAUSERS, MOST_PAUSERS + 1].map(pausers), [Some(MOST_PAUSERS), None]);
+    }
+
+    #[test]
+    fn no_snapshot_hides_a_pause_that_came_too_late_for_it() {
+        let [one, both] = [1, 2].map(|count| State::of(&paused_by(count)).steering);
+        assert_eq!(Steering::default().merged_with(&one).pausers(TWO), one.pausers(TWO));
+        assert!(
+            both.merged_with(&one).pausers(TWO).is_none() && one.merged_with(&both).pausers(TWO).is_none()
+        );
     }
 }
