@@ -4,12 +4,14 @@
 //! Several shores each keep one too, and [`shared`] is how they come to hold the same entries.
 
 mod entry;
+mod kinds;
 mod local;
 mod marks;
 mod note;
 pub(crate) mod seal;
 pub(crate) mod shared;
 mod sharing;
+mod stand_ins;
 mod state;
 mod term;
 mod volumes;
@@ -24,8 +26,8 @@ pub use self::{
 };
 pub(crate) use self::{
     local::LocalLog,
-    note::stand_in,
     sharing::{EntryId, Sharing},
+    stand_ins::{stand_in, stand_in_for_0_4_0},
     state::State,
     term::{Position, Term},
     volumes::Volumes,
