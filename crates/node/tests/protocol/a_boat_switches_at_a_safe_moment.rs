@@ -145,16 +145,15 @@ fn a_detector_that_fails_to_reload_may_still_be_at_work() {
 fn a_boat_whose_detector_is_stopped_does_not_ask() {
     // Until `current` is gone and `stop` has run again, the detector may restart on the rolled-back version.
     for (stopped_for, is_sure) in [(0, false), (60, true)] {
-        let mut boat = Aboard::on(2);
-        boat.bench.set_may_switch();
-        boat = boat.restart();
-        boat.pass(30, asking(NO));
+        let mut boat = waiting();
+        boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
         boat.ruin(1);
         boat.roll_back(2);
         boat.pass_until(asking(NO), |boat| boat.has.is_none());
         boat.pass(stopped_for, asking(NO));
         assert_eq!(boat.bench.node.detector_has(TrackName::DEFAULT) == Has::Nothing, is_sure);
-        boat.deliver(3);
+        boat.calls.clear();
+        boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
         boat.pass_until(asking(NO), |boat| boat.says() == Some(3));
         assert_eq!(count(&boat, Hook::MaySwitch), 0);
     }
