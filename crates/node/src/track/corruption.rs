@@ -97,6 +97,10 @@ impl Track {
             }
             (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => installed.found_damaged(out, release),
             (Scrub::Current(release), Err(JobError::Damaged)) => self.activator.handle_stray_link(release),
+            // The parity is checked against its model, which is corrupt, or lost and still being fetched.
+            (Scrub::Parity(release), Err(JobError::Damaged | JobError::Lacks(_))) => {
+                scrubber.doubt_model(release)
+            }
             (_, Err(error)) => out.disk_error(&error),
             (_, Ok(_)) => {}
         }

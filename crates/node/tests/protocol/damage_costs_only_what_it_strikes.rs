@@ -1,5 +1,6 @@
 //! A boat whose models are damaged steps back no further, and stays damaged no longer, than it must.
 
+use driftnet_node::Event;
 use driftnet_release::Part;
 use driftnet_store::version_folder;
 
@@ -48,4 +49,15 @@ fn a_forgotten_fallback_that_is_corrupt_is_cleared_away_though_the_daemon_keeps_
         boat.pass(150);
     }
     assert!(!folder.exists(), "it stays damaged");
+}
+
+#[test]
+fn a_factory_version_that_is_still_being_fetched_is_no_error_of_the_disks() {
+    let boat = Aboard::on(1);
+    std::fs::remove_dir_all(boat.bench.path(version_folder(&FLEET.factory.release))).unwrap();
+    std::fs::remove_file(boat.bench.path("factory.parity")).unwrap();
+    let mut boat = boat.restart();
+    boat.pass(200, obeys);
+    let errors = Vec::from_iter(boat.bench.events.iter().filter(|it| matches!(it, Event::DiskError { .. })));
+    assert!(boat.says().is_none() && errors.is_empty(), "{errors:?}");
 }
