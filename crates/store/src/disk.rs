@@ -156,7 +156,7 @@ fn entry_at(path: &Path) -> io::Result<Entry> {
 }
 
 /// Btrfs puts each write in new space, so a file's reserve would be of no use. It can be told not to while the file is empty.
-fn write_in_place(file: &File) -> io::Result<()> {
+pub(crate) fn write_in_place(file: &File) -> io::Result<()> {
     const BTRFS: u32 = 0x9123_683e;
     if fstatfs(file)?.f_type as u32 == BTRFS {
         ioctl_setflags(file, ioctl_getflags(file)? | IFlags::NOCOW)?;

@@ -3,7 +3,7 @@
 //! - A memo is a JSON object with some more keys, which a program that does not know them ignores. `sum` shows a flipped
 //!   bit, and `serial` tells the later of two copies. A file with neither was written by such a program, and is the earlier.
 //! - Each place is written by a thread of its own, so neither waits for the other, and no caller waits for either.
-//! - A write that fails is tried again until it succeeds.
+//! - A write that fails is tried again until it succeeds. On a full disk, a memo of one sector can be written over itself.
 //! - A place that is another fleet's has no memos, and takes none. A memo that another boat has left counts as none.
 //! - Only the station's user can read a memo, since one may quote the config.
 
@@ -11,7 +11,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         OnceLock,
@@ -27,7 +27,10 @@ use driftnet_release::{BoatId, Hash};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
-use crate::{Reading, RealDisk, check_format, second::ensure_own};
+use crate::{Reading, RealDisk, check_format, disk::write_in_place, second::ensure_own};
+
+/// A power cut leaves a write of so many bytes whole, or undone.
+const SECTOR: usize = 512;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The second place may be replaced at any time, and is looked at this often.
@@ -139,6 +142,7 @@ pub struct Saving {
 struct Order {
     name: String,
     bytes: Vec<u8>,
+    even_if_full: bool,
     done: Sender<io::Result<()>>,
 }
 
@@ -154,10 +158,21 @@ impl MemoWriter {
 
     /// Read the memo once before its first save, so that this outranks both copies. `value` must be a struct or a map.
     pub fn save(&self, name: &str, value: &impl Serialize) -> Saving {
-        let bytes = encode(value);
+        self.order(name, encode(value), false)
+    }
+
+    /// As [`save`](Self::save), for a small memo whose older copy would do harm.
+    pub fn save_even_if_full(&self, name: &str, value: &impl Serialize) -> Saving {
+        let mut bytes = encode(value);
+        assert!(bytes.len() <= SECTOR, "{name} is too large to be written over itself");
+        bytes.resize(SECTOR, b' ');
+        self.order(name, bytes, true)
+    }
+
+    fn order(&self, name: &str, bytes: Vec<u8>, even_if_full: bool) -> Saving {
         let [data, second] = self.0.each_ref().map(|queue| {
             let (done, answer) = mpsc::channel();
-            let order = Order { name: name.into(), bytes: bytes.clone(), done };
+            let order = Order { name: name.into(), bytes: bytes.clone(), even_if_full, done };
             queue.send(order).expect("the thread lasts as long as its queue");
             answer
         });
@@ -169,16 +184,16 @@ fn serve(place: PathBuf, refills: bool, orders: Receiver<Order>) {
     let (mut watched, mut look_at) = (BTreeMap::new(), Instant::now() + REFILL_INTERVAL);
     loop {
         match orders.recv_timeout(look_at.saturating_duration_since(Instant::now())) {
-            Ok(Order { name, bytes, done }) => {
-                let result = write(&place, &name, &bytes);
-                watched.insert(name, (bytes, result.is_ok()));
+            Ok(Order { name, bytes, even_if_full, done }) => {
+                let result = write(&place, &name, &bytes, even_if_full);
+                watched.insert(name, ((bytes, even_if_full), result.is_ok()));
                 // The caller may have stopped waiting.
                 let _ = done.send(result);
             }
             Err(RecvTimeoutError::Timeout) => {
-                for (name, (bytes, is_saved)) in &mut watched {
+                for (name, ((bytes, even_if_full), is_saved)) in &mut watched {
                     let is_there = *is_saved && fs::read(place.join(name)).is_ok_and(|it| it == *bytes);
-                    *is_saved = is_there || write(&place, name, bytes).is_ok();
+                    *is_saved = is_there || write(&place, name, bytes, *even_if_full).is_ok();
                 }
                 look_at = Instant::now() + REFILL_INTERVAL;
             }
@@ -191,13 +206,34 @@ fn serve(place: PathBuf, refills: bool, orders: Receiver<Order>) {
     }
 }
 
-/// A power cut leaves either the old file or the new one. The draft's name is not one that the store clears away, since
-/// the launcher saves while a daemon opens the folder.
-fn write(place: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+fn write(place: &Path, name: &str, bytes: &[u8], even_if_full: bool) -> io::Result<()> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
     check_format(&RealDisk::new(place))?;
     ensure_own_place(place)?;
+    match replace(place, name, bytes, even_if_full) {
+        Err(error) if even_if_full && matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            overwrite(&place.join(name), bytes).map_err(|_| error)
+        }
+        result => result,
+    }
+}
+
+fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    file.write_all_at(bytes, 0)?;
+    file.set_len(bytes.len() as u64)?;
+    file.sync_all()
+}
+
+/// A power cut leaves either the old file or the new one. The draft's name is not one that the store clears away, since
+/// the launcher saves while a daemon opens the folder.
+fn replace(place: &Path, name: &str, bytes: &[u8], may_be_overwritten: bool) -> io::Result<()> {
     let path = place.join(format!("{name}.new"));
     let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+    if may_be_overwritten {
+        // Without that the file is as good, until the disk is full.
+        let _ = write_in_place(&draft);
+    }
     draft.write_all(bytes)?;
     draft.sync_all()?;
     fs::rename(path, place.join(name))?;

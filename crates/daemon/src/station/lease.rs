@@ -54,7 +54,9 @@ impl LeaseWriter {
             holds.extend(lease.as_ref().map(|lease| (track, lease.hold())));
             writer.leases().extend(lease.clone().map(|lease| (track, lease)));
             if is_final {
-                lease.iter().for_each(|lease| _ = writer.memos.save(&of_track(FILE, track), lease));
+                lease
+                    .iter()
+                    .for_each(|lease| _ = writer.memos.save_even_if_full(&of_track(FILE, track), lease));
             } else {
                 let (writer, second, post) = (writer.clone(), second.to_owned(), post.clone());
                 let taken = lease.map(|lease| lease.taken);
@@ -70,7 +72,7 @@ impl LeaseWriter {
     pub fn save(&self, track: TrackName, hold: CrewsHold) -> Saving {
         let mut leases = self.leases();
         leases.insert(track, Lease::new(hold));
-        Saving(self.memos.save(&of_track(FILE, track), &leases[&track]))
+        Saving(self.memos.save_even_if_full(&of_track(FILE, track), &leases[&track]))
     }
 
     /// Goes on by the later of the two copies once the second place answers, unless the crew has taken a lease since the one
@@ -92,7 +94,7 @@ impl LeaseWriter {
             leases.insert(track, copy.value.run_down());
             post.send(Input::HeldFor(track, leases[&track].hold()));
         }
-        leases.get(&track).into_iter().for_each(|lease| _ = self.memos.save(&file, lease));
+        leases.get(&track).into_iter().for_each(|lease| _ = self.memos.save_even_if_full(&file, lease));
     }
 
     fn save_as_they_run_down(&self) {
@@ -102,7 +104,7 @@ impl LeaseWriter {
                 let left = saved.until.saturating_sub(since_boot());
                 if saved.left.saturating_sub(left) >= SAVE_INTERVAL.min(saved.left / 10) {
                     (saved.left, saved.saved_at) = (left, unix_s());
-                    self.memos.save(&of_track(FILE, track), saved);
+                    self.memos.save_even_if_full(&of_track(FILE, track), saved);
                 }
             }
         }

@@ -145,6 +145,20 @@ fn a_reboot_neither_ends_a_hold_nor_renews_it() {
 }
 
 #[test]
+fn the_end_of_a_hold_is_saved_on_a_full_disk() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("auk", disk.driftnet());
+    harbour.ok(&format!("hold 20s {AUK}"));
+    let full = disk.fault(Calls::WRITE, "hold.new", Effect::Fail(libc::ENOSPC));
+    let saved = || Memo::<Value>::read(&harbour.path("auk/data"), "hold");
+    let has_ended = |lease: &Value| lease["left"] == json!({ "secs": 0, "nanos": 0 });
+    harbour.wait_until("the end is saved", || matches!(saved(), Reading::Found(it) if has_ended(&it.value)));
+    assert!(full.struck() > 0);
+    reboot(&mut harbour);
+    assert_eq!(held_for_s(&harbour), 0);
+}
+
+#[test]
 fn a_damaged_copy_of_a_hold_that_has_ended_holds_nothing() {
     let mut harbour = alone();
     harbour.ok(&format!("hold 0s {AUK}"));
