@@ -1,6 +1,7 @@
 //! What lets a boat start, and believe its own licence, when both of its places are empty or old.
 //!
 //! `identity/` has the fleet's `charter`, and the `chain` of amendments that led to the root key which signed the licence.
+//! A boat's chain also has the declarations of its day. A data folder from an image may be older, and lack the boat's labels.
 
 use std::{
     fs, io,
@@ -12,7 +13,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use driftnet_node::wire::MAX_DATAGRAM;
-use driftnet_release::{Content, Licence, Record, Trust, Verified};
+use driftnet_release::{Licence, Record, Trust, Verified};
 use driftnet_store::{Contents, Identity};
 
 use crate::{
@@ -28,14 +29,14 @@ const CHAIN: &str = "chain";
 const ROUNDS: u16 = 3;
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// Writes both files for `enrol`. The `amendments` are all that the fleet has so far.
+/// Writes both files for `enrol`. The root's `records` are all that the fleet has so far.
 pub fn write<'a>(
     identity: &Path,
     trust: &Trust,
-    amendments: impl IntoIterator<Item = &'a Verified<Record>>,
+    records: impl IntoIterator<Item = &'a Verified<Record>>,
 ) -> Result<()> {
     files::create(&identity.join(CHARTER), trust.bytes(), files::PUBLIC)?;
-    files::create(&identity.join(CHAIN), &encode(amendments), files::PUBLIC)
+    files::create(&identity.join(CHAIN), &encode(records), files::PUBLIC)
 }
 
 pub fn charter(config: &Config) -> Option<Trust> {
@@ -64,7 +65,7 @@ pub fn this_boat(config: &Config) -> Option<Identity> {
     Some(Identity { boat: plate.ok()?.number, key: key.filter(|_| key == licensed.map(|it| it.key)) })
 }
 
-/// The amendments are not verified here.
+/// The records are not verified here.
 pub fn chain(config: &Config) -> Vec<Bytes> {
     let bytes = fs::read(path(config, CHAIN)).unwrap_or_default();
     postcard::from_bytes(&bytes).unwrap_or_default()
@@ -80,14 +81,14 @@ pub fn fits(config: &Config, charter: &Trust, records: Vec<Bytes>) -> bool {
 
 /// Writes whichever of the two files the boat needs and lacks. That disk may hang, so this has a thread of its own.
 pub fn complete(config: &Config, contents: &Contents) -> io::Result<()> {
-    let amendments = contents.records.iter().filter(|it| matches!(it.content, Content::Amendment(_)));
+    let records = contents.records.iter().filter(|it| it.content.is_roots());
     let founded = Trust::from_bytes(contents.trust.bytes().clone()).expect("the store has verified it");
     let mut missing = Vec::new();
     if charter(config).is_none() {
         missing.push((path(config, CHARTER), founded.bytes().to_vec()));
     }
     if !fits(config, &founded, chain(config)) && fits(config, &contents.trust, Vec::new()) {
-        missing.push((path(config, CHAIN), encode(amendments)));
+        missing.push((path(config, CHAIN), encode(records)));
     }
     let write = move || {
         for (path, bytes) in missing {
@@ -137,7 +138,7 @@ fn path(config: &Config, name: &str) -> PathBuf {
     driftnet_migrate::places::identity_file(&config.identity, &config.folder, name)
 }
 
-fn encode<'a>(amendments: impl IntoIterator<Item = &'a Verified<Record>>) -> Vec<u8> {
-    let amendments: Vec<_> = amendments.into_iter().map(|record| &record.bytes).collect();
-    postcard::to_stdvec(&amendments).expect("a Vec always has room")
+fn encode<'a>(records: impl IntoIterator<Item = &'a Verified<Record>>) -> Vec<u8> {
+    let records: Vec<_> = records.into_iter().map(|record| &record.bytes).collect();
+    postcard::to_stdvec(&records).expect("a Vec always has room")
 }

@@ -229,7 +229,7 @@ impl Enrol {
         let draft = |Recruit { plate, key, .. }: &Recruit| {
             let own = |folder: &Path| {
                 identity::write_station_key(folder, key, &licences[&plate.number])?;
-                anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
+                anchor::write(folder, fleet.trust(), fleet.ledgers.main().roots_records())?;
                 gateways.iter().try_for_each(|it| it.certify(plate.number, folder))?;
                 progress.inc(1);
                 plate.write(folder)
