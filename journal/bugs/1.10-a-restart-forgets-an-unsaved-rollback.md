@@ -12,4 +12,4 @@
 
 **The package could undo this.** Its units had `RemoveIPC=yes`, with which systemd empties `/dev/shm` of a user's files whenever that user's last unit stops, even to restart. In a container where `driftnet-recover` was not active, the file was lost with that setting, and kept without it. The setting is gone, and the package's test restarts the boat beside such a file. A boat at sea gains this only with the new package.
 
-**A reboot is a limit.** Take one boat that heard the rollback while no disk took a write, and one that was in a fleet with no rollback. After a reboot out of range, every bit aboard the two is the same. Promise 3 has the second load the version, so the first does too.
+**A reboot is a limit.** Take one boat that heard the rollback while no disk took a write, and one that was in a fleet with no rollback. After a reboot out of range, every bit aboard the two is the same. Promise 3 has the second load the version, so the first does too. Both can be wary of a version on trial, though: see [33.6](33.6-a-read-only-disk-forgets-a-rollback.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Such a start takes up to 0.2 s longer, and the rolled-back model may run until the fallback has loaded, within the 30 s.
 
-**What is left is a limit.** A daemon that was away past the deadline still stops the detector. Its predecessor's `activate` may have been killed just before it took effect, or just after, and the disks are the same either way. In the first case the rolled-back model is running late already. `a_daemon_that_was_away_past_the_deadline_does_not_stop_the_fallback` is expected to fail.
+**What is left is a limit.** A daemon that was away past the deadline still stops the detector, unless [its predecessor's load has left a note](33.9-the-deputy-stops-a-sound-detector.md). Its predecessor's `activate` may have been killed just before it took effect, or just after, and the disks are the same either way. In the first case the rolled-back model is running late already. `a_daemon_that_was_away_past_the_deadline_does_not_stop_the_fallback` is expected to fail.

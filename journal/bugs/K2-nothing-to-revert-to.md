@@ -33,3 +33,7 @@ only narrow the band of detectors that lose their revert. A step too far back, w
 
 Three other tests of `node` failed, since each expects the fall after one failure: `a_revert_falls_past_a_fallback_that_no_longer_loads`, `a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past`
 and `even_one_that_once_loaded_and_has_now_been_given_up`. They show no harm by themselves. The whole `sim` suite passed.
+
+**It was built again after 0.4.0, more narrowly, and taken out again.** Only a failure that came so quickly that another like it fitted into the spare time got a second
+try. The expected failure passed, and the same three tests failed. But a try that fails at once says nothing of how long the next will take. A detector that then
+hangs would be stopped at 26 s, where today it runs the older version after a second. No rule that looks only at the first failure can tell the two apart.

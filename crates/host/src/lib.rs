@@ -6,7 +6,8 @@
 //! |---|---|
 //! | `config`, `last_config`, `overlay`, `quantities`, `backhaul` | Read and check a station's settings. |
 //! | `identity`, `keys`, `anchor` | Read and write keys, and what else says who a station is. |
-//! | `data`, `replica`, `unsaved`, `lock`, `owner`, `files`, `timed` | Open a station's two places, and write files that survive a power cut. |
+//! | `data`, `replica`, `lock`, `owner`, `files`, `timed` | Open a station's two places, and write files that survive a power cut. |
+//! | `boot_notes`, `unsaved`, `unproven` | Remember until the next boot what no disk may have taken. |
 //! | `lease` | Read the holds that a boat has saved. |
 //! | `history` | Keep shore's history in SQLite, in both places. |
 //! | `own_tracks`, `slots`, `kept_slots` | Find the releases of Driftnet's own program and config. |
@@ -17,6 +18,7 @@
 
 pub mod anchor;
 pub mod backhaul;
+pub mod boot_notes;
 pub mod config;
 pub mod data;
 mod deadline_disk;
@@ -44,6 +46,7 @@ pub mod sockets;
 mod stderr;
 mod system;
 pub mod timed;
+pub mod unproven;
 pub mod unsaved;
 
 pub use errors::Unfinished;

@@ -311,6 +311,8 @@ pub enum Happening {
     FalseStatus {
         version: Version,
     },
+    /// In `sim`: the boat has started, and neither of its places takes a write.
+    StartedUnwritable,
     /// In `sim`: the boat's detector had this version, and the boat had ruled that out.
     RuledOut {
         version: Version,

@@ -329,6 +329,12 @@ pub enum Event {
     StepBackEnded {
         version: Version,
     },
+    /// No place takes a write, so the boat may have forgotten a rollback of this version, which was on trial. It runs an
+    /// older one until it has met a station, unless it can load none, so that this one `is_kept`.
+    Unproven {
+        version: Version,
+        is_kept: bool,
+    },
     /// Bytes of this version are corrupt on disk.
     Damaged {
         version: Version,

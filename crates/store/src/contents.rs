@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use driftnet_release::{
-    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Summary, TrackName, Trust, Verified,
-    Version,
+    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Stage, Summary, TrackName, Trust,
+    Verified, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,10 @@ pub struct Contents {
     /// This folder may be older than the detector's model, and that model may be forbidden: a new rollback or a rotation came
     /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
     pub is_unsettled: bool,
+    /// The stages that `import --stopped` has left for a new boat. They say what to build, and allow nothing.
+    pub preloaded: Vec<Stage>,
+    /// The fallbacks that are not to run until a station has been heard: see [`doubt_trials`](Self::doubt_trials).
+    pub unproven: Vec<Version>,
     /// What the first release of the program had measured. Nothing writes these any more.
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// What a boat has measured of its detector, in the node's own format. `None` if that cannot be read.
@@ -114,6 +118,8 @@ impl Contents {
             detector_may_have: Vec::new(),
             current_fallback: None,
             is_unsettled: false,
+            preloaded: Vec::new(),
+            unproven: Vec::new(),
             checkpoints: BTreeMap::new(),
             measurements: None,
             hold: Reading::Absent,

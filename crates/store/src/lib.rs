@@ -20,6 +20,7 @@ mod memos;
 mod packs;
 mod parity;
 mod paths;
+mod preloaded;
 mod provision;
 mod reading;
 mod records;
@@ -33,6 +34,7 @@ mod spare_models;
 mod spares;
 mod stock;
 mod store;
+mod unproven;
 mod versions;
 mod watched;
 

@@ -149,6 +149,11 @@ impl Log {
         results
     }
 
+    /// Whether either copy would take another entry.
+    pub fn takes_a_write(&self) -> bool {
+        self.copies.iter().any(|copy| !copy.unread && try_a_write(&*self.disk, copy.path, copy.end).is_ok())
+    }
+
     /// Keeps of each entry what `keep` returns. A copy that cannot be rewritten now sheds them the next time.
     pub fn retain(&mut self, drafts: &Drafts, keep: impl Fn(&Bytes) -> Bytes) -> io::Result<()> {
         self.entries = self.entries.iter().map(keep).filter(|entry| !entry.is_empty()).collect();
@@ -366,6 +371,12 @@ fn read_copy(disk: &dyn Disk, path: &Path, len: u64) -> io::Result<Reading> {
 fn missing<'a>(entries: impl IntoIterator<Item = &'a Bytes>, from: &[Bytes]) -> Vec<Bytes> {
     let held: BTreeSet<_> = from.iter().collect();
     entries.into_iter().filter(|entry| !held.contains(entry)).cloned().collect()
+}
+
+/// Writes and syncs a sector of zeros where the next entry would go.
+pub(crate) fn try_a_write(disk: &dyn Disk, path: &Path, end: u64) -> io::Result<()> {
+    disk.write(path, end, &vec![0; SECTOR].into())?;
+    disk.sync(path)
 }
 
 pub(crate) fn frame(entry: &[u8]) -> Vec<u8> {

@@ -21,6 +21,7 @@ pub(crate) const COUNTDOWNS: &str = "countdowns";
 pub(crate) const STARTS: &str = "starts";
 pub(crate) const JOURNAL: &str = "journal";
 pub(crate) const MEASUREMENTS: &str = "measurements";
+pub(crate) const PRELOADED: &str = "preloaded";
 pub(crate) const SHORE_HOLD: &str = "shore-hold";
 pub(crate) const SUMMARY: &str = "summary";
 /// A memo that a boat's daemon saves in every run.

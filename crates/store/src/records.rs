@@ -295,6 +295,10 @@ impl Records {
         self.log.scrub(drafts)
     }
 
+    pub fn takes_a_write(&self) -> bool {
+        self.log.takes_a_write()
+    }
+
     pub fn mark(&self, release: ReleaseId) -> Option<Mark> {
         self.marks.get(&release)?.1
     }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Disk, JobError, ServiceRecord, check_format, checkpoint_file,
     durable::{Drafts, file_len, tidy},
-    log::{frame, scan},
+    log::{frame, scan, try_a_write},
     versions::twice,
     watched::is_shortage,
 };
@@ -195,6 +195,16 @@ impl Second {
         self.disk.sync(Path::new(""))?;
         (state.synced, state.spent) = (state.wanted.clone(), BTreeSet::new());
         Ok(())
+    }
+
+    pub fn try_a_write(&self, charter: &Bytes) -> io::Result<()> {
+        let _no_save_meanwhile = self.state.lock().expect("no job panics");
+        check_format(&*self.disk)?;
+        ensure_own(&*self.disk, charter)?;
+        match read_all(&*self.disk, SECOND_RECORDS)? {
+            file if file.is_empty() => self.found(charter),
+            file => try_a_write(&*self.disk, Path::new(SECOND_RECORDS), scan(&file).1),
+        }
     }
 
     /// For a file that `error` kept from being replaced. On a full disk, its reserve still takes what is new.

@@ -45,6 +45,7 @@ impl Stock<'_> {
         contents.measurements = dispensable(paths::MEASUREMENTS);
         contents.latest_summary =
             dispensable(paths::SUMMARY).and_then(|it| Summary::verify(&it, &contents.trust).ok());
+        contents.preloaded = crate::preloaded::read(&*store.disk, &contents.trust, track);
         contents.hold = read(paths::SHORE_HOLD);
         (contents.short_starts, contents.slowest_load_s) =
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));

@@ -210,7 +210,7 @@ impl Store {
     }
 
     /// Returns a handle on this store that reaches its disk through `disk`.
-    fn on(&self, disk: Arc<dyn Disk>) -> Self {
+    pub(crate) fn on(&self, disk: Arc<dyn Disk>) -> Self {
         Self {
             disk,
             math: self.math.clone(),

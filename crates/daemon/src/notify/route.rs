@@ -49,7 +49,7 @@ fn run(
     limit: Duration,
 ) -> Result<(), String> {
     let json = notification.payload();
-    let mut command = Supervisor::command(line, Brand::new("notify", process::id()), false, false);
+    let mut command = Supervisor::command(line, Brand::new("notify", process::id()), false, false, None);
     command
         .current_dir(folder)
         .env("DRIFTNET_KIND", json["kind"].as_str().unwrap_or_default())

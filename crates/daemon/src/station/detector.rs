@@ -13,7 +13,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
-    net::Shutdown,
     os::unix::net::UnixStream,
     path::PathBuf,
     process,
@@ -22,6 +21,7 @@ use std::{
 };
 
 use driftnet_host::{
+    boot_notes::BootNotes,
     config::{self, CommandLine, Config},
     replica::boot_clock::since_boot,
 };
@@ -38,7 +38,7 @@ use super::{
 use crate::{
     health_output::HealthOutput,
     shell::why_unrunnable,
-    supervisor::{Brand, Failure, Outcome, Supervisor, kill_supervisors, kill_tagged},
+    supervisor::{Brand, Failure, Outcome, Supervisor, Witness, hang_up, kill_supervisors, kill_tagged},
 };
 
 /// In a deputy's tag, this comes before the milliseconds at which it is due.
@@ -80,6 +80,7 @@ struct HookTask {
     stops_first: bool,
     /// A change to the record of the detectors, which should be on a disk before the command runs.
     saving: Option<Saving>,
+    witness: Option<Witness>,
 }
 
 impl HookTask {
@@ -103,6 +104,7 @@ impl HookTask {
                 stop: None,
                 stops_first: false,
                 saving: None,
+                witness: None,
             },
             handles,
         ))
@@ -117,9 +119,15 @@ pub struct Exit {
 }
 
 impl HookRunner {
-    pub fn new(config: &Config, boat: &str, record: &DetectorRecord, post: Post) -> io::Result<Self> {
+    pub fn new(
+        config: &Config,
+        boat: &str,
+        record: &DetectorRecord,
+        loads: Option<BootNotes>,
+        post: Post,
+    ) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
-        let runner = HookThread { names: record.names_with(boat), ..HookThread::new(config, boat) };
+        let runner = HookThread { names: record.names_with(boat), loads, ..HookThread::new(config, boat) };
         spawn_thread("detector", move || runner.serve(queue, &post))?;
         let (track, commands, record) = (config.track, config.detector.clone(), record.clone());
         Ok(Self {
@@ -155,7 +163,7 @@ impl HookRunner {
     }
 
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
-    pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
+    pub fn start(&mut self, call: DetectorCall, witness: Option<Witness>) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
         let fatal = self.record.fatal_commands(self.track).filter(|_| call.hook.loads());
         let replaced = fatal.filter(|it| it.activate != self.commands.activate);
@@ -173,7 +181,7 @@ impl HookRunner {
                 let (alive, ended) = mpsc::channel();
                 self.serial = task.serial;
                 let stop = replaced.as_ref().unwrap_or(&self.commands).stop.clone();
-                let task = HookTask { stop, stops_first: replaced.is_some(), saving, ..task };
+                let task = HookTask { stop, stops_first: replaced.is_some(), saving, witness, ..task };
                 self.running = Some(Running { sockets, ended });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
@@ -188,8 +196,7 @@ impl HookRunner {
     /// Waits for the command to die, or it could load a model after the boat has said that it heard its rollback.
     pub fn abort(&mut self) {
         if let Some(Running { sockets, ended }) = self.running.take() {
-            // This fails only if the command has ended already.
-            sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
+            sockets.iter().for_each(hang_up);
             let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
         }
     }
@@ -252,11 +259,11 @@ pub fn stop_if_dead(
     config: &Config,
     boat: &str,
     line: &CommandLine,
-    due: Duration,
+    (due, loads): (Duration, &BootNotes),
     socket: UnixStream,
 ) -> io::Result<Supervisor> {
     let (runner, call) = (HookThread::new(config, boat), blind_stop(config.track));
-    let command = runner.prepare(Supervisor::deputy(line, runner.brand(), due), &call);
+    let command = runner.prepare(Supervisor::deputy(line, runner.brand(), due, loads), &call);
     let (station, this_run) = (runner.station(), runner.this_run());
     let tag = format!("{this_run}{DEPUTY}{}", due.as_millis());
     let deputy = Supervisor::start(command, tag, socket.try_clone()?, socket)?;
@@ -304,6 +311,8 @@ struct HookThread {
     in_force: Option<(DetectorCall, CommandLine, Duration)>,
     /// The last call for which the shell could run its command, of each hook that has had one.
     last_run: Vec<DetectorCall>,
+    /// The [notes](super::last_load) of the track's last load.
+    loads: Option<BootNotes>,
     /// Whether what the commands print is dropped, as it must be where stdout carries the doctor's findings.
     is_quiet: bool,
 }
@@ -332,6 +341,7 @@ impl HookThread {
             stragglers: Vec::new(),
             in_force: None,
             last_run: Vec::new(),
+            loads: None,
             is_quiet: false,
         }
     }
@@ -410,6 +420,9 @@ impl HookThread {
         if changes_model(call.hook) {
             self.end_last_load();
         }
+        if let Some(Err(error)) = self.loads.as_ref().filter(|_| call.hook.loads()).map(BootNotes::remove) {
+            tracing::warn!(%error, "cannot remove the note of the detector's last load");
+        }
         self.owes_a_stop |= task.stops_first;
         if let Some(stop) = task.stop.as_ref().filter(|_| call.hook.loads() && self.owes_a_stop) {
             // A `stop` may fail only because it found nothing to stop, so the load has the last word.
@@ -450,11 +463,13 @@ impl HookThread {
 
     fn run_once(
         &mut self,
-        HookTask { call, serial, line, limit, sockets, .. }: &mut HookTask,
+        HookTask { call, serial, line, limit, sockets, witness, .. }: &mut HookTask,
     ) -> Result<String, Failure> {
         let (hook, sockets) = (call.hook, sockets.pop().expect("a task has sockets for each run"));
-        let command =
-            self.prepare(Supervisor::command(line, self.brand(), hook == Hook::Health, hook.loads()), call);
+        let command = self.prepare(
+            Supervisor::command(line, self.brand(), hook == Hook::Health, hook.loads(), witness.as_ref()),
+            call,
+        );
         let tag = format!("{}{hook:?} {serial}", self.this_run());
         let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
             .map_err(|error| format!("cannot start its supervisor: {error}"))?;

@@ -16,7 +16,10 @@ use std::{
     time::Duration,
 };
 
-use driftnet_host::config::{Config, Detector};
+use driftnet_host::{
+    config::{Config, Detector},
+    replica::boot_clock::this_boot,
+};
 use driftnet_node::{Node, backoff};
 use driftnet_release::{Release, TrackName, Trust};
 use driftnet_store::{DETECTORS as FILE, Memo, MemoWriter, Reading, Saving};
@@ -70,6 +73,9 @@ struct Entries {
     /// Every name that the boat has had as it ran commands. Their processes bear it, and a nameplate can be damaged.
     #[serde(default)]
     names: BTreeSet<String>,
+    /// The boot in which this was saved, for [`driftnet_host::unproven`].
+    #[serde(default)]
+    boot: String,
 }
 
 /// The default record lies in memory alone, which suits shore.
@@ -165,6 +171,7 @@ impl DetectorRecord {
     /// Begins to read both places, and waits for neither.
     pub fn open(config: &Config) -> io::Result<Self> {
         let record = Self::default();
+        record.state().entries.boot = this_boot().unwrap_or_default();
         record.state().writer = Some(MemoWriter::start([&config.data, &config.second])?);
         for place in [config.data.clone(), config.second.clone()] {
             record.state().unread += 1;

@@ -15,6 +15,7 @@ pub mod detector;
 mod detector_record;
 mod diagnosis;
 mod inbox;
+mod last_load;
 mod lease;
 mod log;
 mod log_tail;
@@ -60,6 +61,7 @@ use driftnet_host::{
     replica::{Replicas, bookmark::Keeper, last_second::Note},
     sockets::Sockets,
     timed,
+    unproven::Unproven,
     unsaved::Unsaved,
 };
 use driftnet_launcher::protocol::ToLauncher;
@@ -147,8 +149,9 @@ fn start(
     role: Role,
     launcher: Option<&Launcher>,
     record: DetectorRecord,
-    data: Data,
+    mut data: Data,
 ) -> Result<(ProtocolLoop, Inbox)> {
+    let unproven = (role == Role::Boat).then(|| Unproven::find(config, &mut data)).flatten();
     let Data { lock, store, mut contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
     lock.keep_for_good()?;
@@ -197,6 +200,7 @@ fn start(
         sharers: Sharer::for_each_channel(config, &mut node, &post)?,
         handover: None,
         unsaved: (role == Role::Boat).then(|| Unsaved::of(config)),
+        unproven,
         upgrader,
         node,
         clock,

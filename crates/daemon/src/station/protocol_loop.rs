@@ -14,6 +14,7 @@ use driftnet_host::{
     own_tracks::kind_of,
     replica::{bookmark, boot_clock},
     unix_s,
+    unproven::Unproven,
     unsaved::Unsaved,
 };
 use driftnet_node::{DetectorCall, Event, HostClocks, Output, RadioNumber, Time, wire::MAX_DATAGRAM};
@@ -51,6 +52,7 @@ pub struct ProtocolLoop {
     pub handover: Option<Handover>,
     /// Only on a boat.
     pub unsaved: Option<Unsaved>,
+    pub unproven: Option<Unproven>,
     pub operator: Operator,
     pub boat_logs: BoatLogs,
     /// Only at shore.
@@ -123,7 +125,10 @@ impl ProtocolLoop {
                 .iter_mut()
                 .filter(|it| it.radio == radio)
                 .for_each(|it| it.handle_file(now, node, counters)),
-            Input::Done(done) => node.handle_done(now, done),
+            Input::Done(done) => {
+                self.tracks.note_done(node, &done);
+                node.handle_done(now, done)
+            }
             Input::Detector(exit) => {
                 let is_excused = self.upgrader.note_exit(now, node, &exit);
                 self.tracks.of(exit.call.track).finish_command(now, node, exit, is_excused)
@@ -167,6 +172,7 @@ impl ProtocolLoop {
 
     fn carry_out(&mut self) {
         self.unsaved.iter_mut().for_each(|unsaved| unsaved.follow(&self.node));
+        self.unproven.take_if(|unproven| unproven.settle(&self.node));
         while let Some(output) = self.node.poll_output() {
             self.observe(&output);
             self.perform(output);
@@ -230,7 +236,7 @@ impl ProtocolLoop {
             Output::AbortDetector(track) if kind_of(track).is_some() => {
                 self.upgrader.abort(&mut self.node, track)
             }
-            Output::AbortDetector(track) => self.tracks.of(track).detector.abort(),
+            Output::AbortDetector(track) => self.tracks.of(track).abort_command(),
             Output::Submitted { ticket, result } => {
                 self.operator.confirm(ticket, result, &mut self.node, self.clock.now())
             }
@@ -250,6 +256,7 @@ fn needs_operator(event: &shore::Event) -> bool {
             event,
             Event::NothingToRun { .. }
                 | Event::StopFailed { .. }
+                | Event::Unproven { .. }
                 | Event::SecondPlaceFailed { .. }
                 | Event::SlowerThanRate { .. }
         ),

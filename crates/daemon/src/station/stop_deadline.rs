@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::Result;
 use driftnet_host::{
+    boot_notes::BootNotes,
     config::{CommandLine, Config, Detector},
     replica::{
         Mirror, Replica, Replicas,
@@ -30,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     detector,
     inbox::{Input, Post},
-    spawn_thread, timers,
+    last_load, spawn_thread, timers,
 };
 use crate::supervisor::Supervisor;
 
@@ -50,6 +51,7 @@ pub struct StopDeadline {
     track: TrackName,
     config: Config,
     boat: String,
+    pub loads: BootNotes,
     deputy: Option<Deputy>,
     mirror: Mirror,
     is_noted: bool,
@@ -65,7 +67,7 @@ struct Deputy {
 }
 
 impl StopDeadline {
-    pub fn start(config: &Config, boat: &str, post: Post) -> io::Result<Self> {
+    pub fn start(config: &Config, boat: &str, loads: BootNotes, post: Post) -> io::Result<Self> {
         let ((first, begun), track) = (mpsc::channel(), config.track);
         let wait = move || begun.recv().map(|(since, answers)| post_time_spent(track, since, answers, &post));
         spawn_thread("stop-deadline", wait)?;
@@ -73,6 +75,7 @@ impl StopDeadline {
             track,
             config: config.clone(),
             boat: boat.to_owned(),
+            loads,
             deputy: None,
             mirror: Mirror::start("stop-deadline", &Replicas::of(config))?,
             is_noted: false,
@@ -103,13 +106,16 @@ impl StopDeadline {
     fn appoint_deputy(&self, stop: &CommandLine, due: Duration) -> io::Result<UnixStream> {
         let (near, far) = UnixStream::pair()?;
         let (config, boat, stop) = (self.config.clone(), self.boat.clone(), stop.clone());
+        let loads = self.loads.clone();
         let start = move || {
-            detector::stop_if_dead(&config, &boat, &stop, due, far).map_or_else(no_deputy, Supervisor::reap)
+            detector::stop_if_dead(&config, &boat, &stop, (due, &loads), far)
+                .map_or_else(no_deputy, Supervisor::reap)
         };
         spawn_thread("deputy", start).map(|()| near)
     }
 
-    fn dismiss_deputy(&mut self) {
+    /// If `stop` is still owed, [`follow`](Self::follow) appoints another.
+    pub fn dismiss_deputy(&mut self) {
         if let Some(mut socket) = self.deputy.take().and_then(|deputy| deputy.socket) {
             // This fails only if the deputy is gone already.
             let _ = socket.write_all(&[0]);
@@ -136,6 +142,12 @@ impl StopDeadline {
         self.dismiss_deputy();
         let file = of_track(FILE, self.track);
         self.mirror.on_both(move |replica| replica.remove(&file));
+    }
+
+    /// A rolled-back version has left the disk, so no start will ask whether the detector is rid of it.
+    pub fn forget_load(&self) {
+        let loads = self.loads.clone();
+        self.mirror.on_both(move |_| loads.remove());
     }
 
     /// Waits a moment for the places to catch up. A note that is left can only bring a `stop` forward.
@@ -196,8 +208,13 @@ pub fn left_owed(
 /// Tells the node what earlier runs have spent of a revert, so that it need not stop a fallback that may have loaded.
 pub fn recall(config: &Config, contents: &mut Contents) -> io::Result<()> {
     contents.tracks.iter_mut().try_for_each(|track| recall(config, track))?;
-    if contents.detector_may_have.iter().any(|release| contents.must_not_run(release)) {
-        let notes = left_owed(config, vec![contents.factory.track()])?;
+    let track = contents.factory.track();
+    if last_load::recall(&last_load::notes(&BootNotes::of(config), track), contents) {
+        // A later rollback has its whole time.
+        let file = of_track(FILE, track);
+        Mirror::start("stop-deadline", &Replicas::of(config))?.on_both(move |replica| replica.remove(&file));
+    } else if contents.detector_may_have.iter().any(|release| contents.must_not_run(release)) {
+        let notes = left_owed(config, vec![track])?;
         let answers = [(); 2].map(|()| notes.recv_timeout(timers::STOP_NOTE_READ_TIMEOUT));
         // A place that has not answered may have the earlier note.
         if let [Ok(one), Ok(other)] = answers {

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, io};
 
-use driftnet_host::{config::Config, no_model};
+use driftnet_host::{boot_notes::BootNotes, config::Config, no_model};
 use driftnet_node::{Answer, DetectorCall, Hook, Node, Time};
 use driftnet_release::TrackName;
+use driftnet_store::Done;
 
 use super::{
     Role,
@@ -12,6 +13,7 @@ use super::{
     detector_record::DetectorRecord,
     diagnosis::{Symptom, Symptoms},
     inbox::Post,
+    last_load,
     stop_deadline::StopDeadline,
     upgrade::Handover,
 };
@@ -29,6 +31,7 @@ struct TrackSetup {
     is_planned_start: bool,
     station: String,
     record: DetectorRecord,
+    notes: BootNotes,
     post: Post,
 }
 
@@ -53,8 +56,8 @@ impl Tracks {
         record: DetectorRecord,
         post: Post,
     ) -> io::Result<Self> {
-        let (config, station) = (config.clone(), station.to_owned());
-        let setup = TrackSetup { config, role, is_planned_start, station, record, post };
+        let (notes, config, station) = (BootNotes::of(config), config.clone(), station.to_owned());
+        let setup = TrackSetup { config, role, is_planned_start, station, record, notes, post };
         let all = known.iter().map(|&track| Ok((track, setup.start(track)?))).collect::<io::Result<_>>()?;
         Ok(Self { all, setup })
     }
@@ -68,6 +71,15 @@ impl Tracks {
     /// The tracks share one disk.
     pub fn note_disk_error(&self, error: &str) {
         self.all.values().for_each(|track| track.symptoms.note(Symptom::DiskError(error.to_owned())));
+    }
+
+    pub fn note_done(&mut self, node: &Node, done: &Done) {
+        if let Done::RemoveVersion(release, Ok(())) = done
+            && node.ledgers().is_rolled_back(release)
+            && node.suspicion(release.track()).is_none()
+        {
+            self.of(release.track()).stop_deadline.forget_load();
+        }
     }
 
     /// Tells the node what the record of the detectors says, which a slow place may add to at any time, and notes the
@@ -92,17 +104,17 @@ impl Tracks {
 impl TrackSetup {
     fn start(&self, track: TrackName) -> io::Result<TrackThreads> {
         let Self { station, record, post, .. } = self;
-        let config = &self.config.on_track(track);
+        let (config, loads) = (&self.config.on_track(track), last_load::notes(&self.notes, track));
         Ok(TrackThreads {
-            stop_deadline: StopDeadline::start(config, station, post.clone())?,
+            stop_deadline: StopDeadline::start(config, station, loads.clone(), post.clone())?,
             symptoms: match self.role {
                 Role::Boat => Symptoms::start(config, self.is_planned_start, post.clone())?,
                 Role::Shore => Symptoms::default(),
             },
             unloading: None,
             record: record.clone(),
-            detector: HookRunner::new(config, station, record, post.clone())?,
-            sampler: HookRunner::new(config, station, record, post.clone())?,
+            detector: HookRunner::new(config, station, record, Some(loads), post.clone())?,
+            sampler: HookRunner::new(config, station, record, None, post.clone())?,
         })
     }
 }
@@ -134,6 +146,7 @@ impl TrackThreads {
             && no_model::is_meant_by(node, call.track, call.version);
         self.unloading = unloads.then_some(call.hook);
         let hook = if unloads { Hook::Stop } else { call.hook };
+        let witness = last_load::witness(&self.stop_deadline.loads, node, &call);
         if let Some(handover) = handover
             && handover.skips(&call, self.detector.commands())
         {
@@ -144,12 +157,19 @@ impl TrackThreads {
             self.record.note_loaded(track, self.detector.commands());
             self.answer(now, node, call, None);
             node.resume_silence(track, handover.silence(track));
-        } else if let Some(answer) = self.detector.start(DetectorCall { hook, ..call.clone() }) {
+        } else if let Some(answer) = self.detector.start(DetectorCall { hook, ..call.clone() }, witness) {
             node.handle_detector(now, call.track, call.hook, answer);
             let failure = (answer != Answer::Passed)
                 .then(|| "it is not set, or could not be started".to_owned().into());
             self.note(call, failure);
         }
+    }
+
+    /// The command may just have succeeded, with a version that is now forbidden. So the deputy makes way for one that
+    /// does not go by that.
+    pub fn abort_command(&mut self) {
+        self.detector.abort();
+        self.stop_deadline.dismiss_deputy();
     }
 
     /// Answers a call for which no command was run.
@@ -171,7 +191,7 @@ impl TrackThreads {
     pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
         if no_model::is_meant_by(node, call.track, call.version) {
             node.handle_no_sample(now, call.track);
-        } else if self.sampler.start(call.clone()).is_some() {
+        } else if self.sampler.start(call.clone(), None).is_some() {
             node.handle_unrunnable_sample(now, call.track);
             let failure = "it could not be started".to_owned().into();
             self.note(call, Some(failure));

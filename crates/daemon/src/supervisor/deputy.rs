@@ -21,11 +21,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LIMITS: [Duration; 3] =
     [LOADED_BY.saturating_sub(STOP_AFTER), Duration::from_secs(20), Duration::from_secs(60)];
 
-/// Any byte on the `socket` dismisses the deputy. `run` supervises the command, as for a daemon on the socket that it is given.
+/// Any byte on the `socket` dismisses the deputy, and so does a load that makes it needless. `run` supervises the command, as for a daemon on the socket that it is given.
 pub fn serve(
     mut socket: &UnixStream,
     daemon: u32,
     mut due: Duration,
+    is_needless: impl Fn() -> bool,
     run: impl Fn(UnixStream) -> Result<()>,
 ) -> Result<()> {
     socket.set_nonblocking(true)?;
@@ -40,6 +41,9 @@ pub fn serve(
                 break;
             }
             thread::sleep(POLL_INTERVAL);
+        }
+        if is_needless() {
+            break;
         }
         due = since_boot() + limit;
         let (near, far) = UnixStream::pair()?;

@@ -3,7 +3,7 @@
 //! A process group would not do: `timeout`, `setsid` and a double fork all leave it. So each command runs under a
 //! supervisor, which is this program again, as `driftnet supervise`. It is a child subreaper, which needs no
 //! privilege: every process that the command starts stays its descendant. It kills them all when its socket to the
-//! daemon closes, and that happens even if the daemon dies of SIGKILL.
+//! daemon closes, and that happens even if the daemon dies of SIGKILL. Only a revert's load [outlasts that](Witness).
 //!
 //! A supervisor can be killed too. The daemon then adopts its processes, and kills them. If both are killed, the next
 //! daemon finds them by a tag in the command's environment, or by their [`Brand`].
@@ -18,10 +18,11 @@ mod last_line;
 mod orphans;
 mod processes;
 mod serve;
+mod witness;
 
 use std::{
     fmt,
-    io::{self, BufRead, BufReader, ErrorKind},
+    io::{self, BufRead, BufReader, ErrorKind, Write},
     net::Shutdown,
     os::{
         fd::OwnedFd,
@@ -33,7 +34,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use driftnet_host::config::CommandLine;
+use driftnet_host::{boot_notes::BootNotes, config::CommandLine, replica::boot_clock::since_boot};
 use driftnet_node::Answer;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,7 @@ pub use self::{
     orphans::adopt_orphans,
     processes::{Brand, kill_supervisors, kill_tagged},
     serve::{MOST_PRINTED, Supervise},
+    witness::{Loaded, Witness},
 };
 
 /// Killing takes milliseconds. A supervisor is waited for this long, and what it leaves for half as long again. That
@@ -109,14 +111,26 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// The command inherits the folder and environment that this is given.
-    pub fn command(line: &CommandLine, brand: Brand, capture: bool, spare: bool) -> Command {
-        let flags = [capture.then_some("--capture"), spare.then_some("--spare")];
+    pub fn command(
+        line: &CommandLine,
+        brand: Brand,
+        capture: bool,
+        spare: bool,
+        witness: Option<&Witness>,
+    ) -> Command {
+        let witness = witness.map(|it| format!("--witness={}", witness::to_word(it)));
+        let flags = [capture.then_some("--capture"), spare.then_some("--spare"), witness.as_deref()];
         Self::command_with(line, brand, flags.into_iter().flatten())
     }
 
     /// A supervisor that runs its command only if the daemon dies, and then not before it is `due` on the boot clock.
-    pub fn deputy(line: &CommandLine, brand: Brand, due: Duration) -> Command {
-        Self::command_with(line, brand, [format!("--deputy={}", due.as_millis()).as_str()])
+    /// It runs nothing once the `loads` tell of one that has succeeded.
+    pub fn deputy(line: &CommandLine, brand: Brand, due: Duration, loads: &BootNotes) -> Command {
+        let flags = [
+            format!("--deputy={}", due.as_millis()),
+            format!("--loads={}", witness::to_word(&(loads, since_boot()))),
+        ];
+        Self::command_with(line, brand, flags.iter().map(String::as_str))
     }
 
     fn command_with<'a>(
@@ -135,7 +149,7 @@ impl Supervisor {
         command
     }
 
-    /// Shutting down `socket`, from any thread, aborts the command.
+    /// To [`hang_up`] the `socket`, from any thread, aborts the command.
     pub fn start(
         mut command: Command,
         tag: String,
@@ -165,8 +179,7 @@ impl Supervisor {
 
     /// Kills all that is left of the command. Returns whether that is done.
     pub fn end(&mut self) -> bool {
-        // This fails only if the supervisor has gone already.
-        let _ = self.socket.shutdown(Shutdown::Both);
+        hang_up(&self.socket);
         if LAUNCHER.get().is_some() && !self.has_exited() {
             // A supervisor that outlives the daemon no longer watches its socket.
             let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
@@ -198,6 +211,13 @@ impl Supervisor {
         kill_tagged(|tag| tag == self.tag);
         status.is_some() && orphans::kill()
     }
+}
+
+/// Ends a supervisor's command. The byte tells that from the death of the daemon.
+pub fn hang_up(mut socket: &UnixStream) {
+    // These fail only if the supervisor has gone already.
+    let _ = socket.write_all(&[0]);
+    let _ = socket.shutdown(Shutdown::Both);
 }
 
 fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {

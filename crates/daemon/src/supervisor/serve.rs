@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use driftnet_host::{boot_notes::BootNotes, replica::boot_clock::since_boot};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -30,9 +31,10 @@ use signal_hook::{
 };
 
 use super::{
-    Failure, Outcome, deputy,
+    Failure, Loaded, Outcome, Witness, deputy,
     last_line::LastLine,
     processes::{Brand, TAG, kill_descendants},
+    witness,
 };
 
 /// The tag comes under another name, so that a search for the command's processes does not kill their supervisor.
@@ -56,6 +58,12 @@ pub struct Supervise {
     /// Run it only if the daemon dies, and not before this many milliseconds after the boot
     #[arg(long, value_name = "MS")]
     deputy: Option<u64>,
+    /// With --deputy, do not run it if these notes tell of a load since this time
+    #[arg(long, value_name = "JSON", value_parser = witness::from_word::<(BootNotes, Duration)>)]
+    loads: Option<(BootNotes, Duration)>,
+    /// If the daemon dies, see the command to its end, and note a success
+    #[arg(long, value_name = "JSON", value_parser = witness::from_word::<Witness>)]
+    witness: Option<Witness>,
     #[command(flatten)]
     brand: Brand,
     program: OsString,
@@ -67,7 +75,12 @@ impl Supervise {
         self.brand.wear();
         let daemon = io::stdin().as_fd().try_clone_to_owned()?.into();
         match self.deputy.map(Duration::from_millis) {
-            Some(due) => deputy::serve(&daemon, self.brand.daemon(), due, |socket| self.run_for(socket)),
+            Some(due) => {
+                let has_loaded =
+                    |(notes, since): &(BootNotes, _)| notes.read().any(|it: Loaded| it.at >= *since);
+                let is_needless = || self.loads.as_ref().is_some_and(has_loaded);
+                deputy::serve(&daemon, self.brand.daemon(), due, is_needless, |socket| self.run_for(socket))
+            }
             None => self.run_for(daemon),
         }
     }
@@ -96,6 +109,7 @@ impl Supervise {
         if !watch.sleep(Some(&Timespec::default()))? {
             return Ok(());
         }
+        watch.outlives_until = self.witness.as_ref().map(|witness| witness.until);
         let spawned = self.command(output)?.spawn();
         let result = match spawned {
             Ok(mut child) => {
@@ -114,9 +128,11 @@ impl Supervise {
             }
             Err(error) => Err(format!("cannot run {}: {error}", self.program.display()).into()),
         };
+        watch.outlives_until = None;
+        self.witness.iter().filter(|_| result.is_ok()).for_each(Witness::note_success);
         let (spares, left_running) = (self.spare && result.is_ok(), has_children());
         let line = serde_json::to_string(&Outcome { result, left_running })? + "\n";
-        if watch.daemon.write_all(line.as_bytes()).is_ok() && spares {
+        if (watch.daemon.write_all(line.as_bytes()).is_ok() || watch.is_orphaned) && spares {
             let launcher = self.launcher.and_then(Pid::from_raw);
             watch.launcher = launcher.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
             watch.until_exit(None)?;
@@ -139,6 +155,9 @@ struct Watch {
     daemon: UnixStream,
     /// Readable once the launcher has ended. If it is set, it is watched in place of the daemon.
     launcher: Option<OwnedFd>,
+    /// Until when the command goes on if the daemon dies, on the boot clock.
+    outlives_until: Option<Duration>,
+    is_orphaned: bool,
     /// Readable after a signal that asks it to end, and after one that says a child has ended.
     terminated: UnixStream,
     child_ended: UnixStream,
@@ -153,6 +172,8 @@ impl Watch {
         Ok(Self {
             daemon,
             launcher: None,
+            outlives_until: None,
+            is_orphaned: false,
             terminated: readable_on(&[SIGHUP, SIGINT, SIGTERM])?,
             child_ended: readable_on(&[SIGCHLD])?,
             group: None,
@@ -182,17 +203,31 @@ impl Watch {
 
     /// Returns whether to go on.
     fn sleep(&mut self, timeout: Option<&Timespec>) -> io::Result<bool> {
-        let owner = self.launcher.as_ref().map_or(self.daemon.as_fd(), AsFd::as_fd);
+        let left = self.outlives_until.filter(|_| self.is_orphaned).map(|it| it.saturating_sub(since_boot()));
+        if left.is_some_and(|left| left.is_zero()) {
+            return Ok(false);
+        }
+        let left = left.and_then(|left| Timespec::try_from(left).ok());
+        let owner = match &self.launcher {
+            Some(launcher) => launcher.as_fd(),
+            // Only a signal ends an orphan early.
+            None if left.is_some() => self.terminated.as_fd(),
+            None => self.daemon.as_fd(),
+        };
         let sockets = [owner, self.terminated.as_fd(), self.child_ended.as_fd()];
         let all = sockets.into_iter().chain(self.output.as_ref().map(AsFd::as_fd));
         let mut fds: Vec<_> = all.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-        match poll(&mut fds, timeout) {
+        match poll(&mut fds, timeout.or(left.as_ref())) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
         let [hung_up, terminated, child_ended] = [0, 1, 2].map(|at| !fds[at].revents().is_empty());
         if child_ended {
             _ = (&self.child_ended).read(&mut [0; 64])?;
+        }
+        if hung_up && !terminated && self.outlives_until.is_some() {
+            self.is_orphaned = !(&self.daemon).read(&mut [0]).is_ok_and(|read| read > 0);
+            return Ok(self.is_orphaned);
         }
         Ok(!hung_up && !terminated)
     }

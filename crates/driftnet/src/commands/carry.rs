@@ -61,7 +61,7 @@ impl Import {
             rereadable(&self.file)
                 .and_then(|file| preload(&file, &self.station.local))
                 .with_context(failed)?;
-            "It is saved in the data folder. The boat builds it at its start, and switches once it meets a station."
+            "It is saved in the data folder. The boat builds it at its start, and switches once a station tells it of its stage."
         } else if let Some(contents) = self.import().with_context(failed)? {
             return format.print(&contents);
         } else {

@@ -9,6 +9,7 @@ use driftnet_host::{
     config::Config,
     data::{SECOND_IS_UNREAD, leads_nowhere, of_track, read_second},
     lease, no_model,
+    unproven::{self, Unproven},
     unsaved::Unsaved,
 };
 use driftnet_node::Status;
@@ -61,6 +62,7 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     // A daemon has heeded the holds in choosing its version, and may know of an end that no disk would take.
     if vouched_for.is_none() {
         lease::heed_holds(config, &mut contents);
+        Unproven::recall(config, &mut contents);
     }
     let of_track = of_track(&contents, config.track)?;
     // This command may change nothing. A daemon that runs the version clears its folder of anything unsigned.
@@ -69,6 +71,7 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
         None => store.verify_current(of_track),
     };
     let current = current.context(REFUSAL)?;
+    ensure!(!unproven::bars(config, of_track, current.version), unproven::REFUSAL);
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
     ensure!(!known.any(|release| release.rolled_back && release.id == current.id().0.to_string()), REFUSAL);

@@ -1,12 +1,15 @@
 //! Putting an export into the data folder of a boat that is not running, such as the factory's image.
+//!
+//! A boat that has never heard a stage keeps the export's [apart](Contents::preloaded) from its records.
 
-use std::{fs::File, io::Read};
+use std::{fs::File, io::Read, iter::successors};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_control::bundle::{BundleReader, news};
 use driftnet_host::{data::Data, identity, owner};
-use driftnet_node::Ledgers;
-use driftnet_store::{Done, Job, Store};
+use driftnet_node::{Ledger, Ledgers};
+use driftnet_release::{Content, Part, Record, Release, Verified};
+use driftnet_store::{Contents, Done, Job, Store};
 
 use super::{
     StationArgs,
@@ -22,7 +25,7 @@ pub fn preload(export: &File, station: &StationArgs) -> Result<()> {
         !identity::roster_path(&config.identity).exists(),
         "this is a shore, which must log what it takes; start it, and leave out --stopped"
     );
-    let Data { lock: _lock, store, contents, .. } = Data::open(&config.data)?;
+    let Data { lock, store, contents, .. } = Data::open(&config.data)?;
     let known = || Ledgers::with_records(contents.trust.clone(), &contents.records);
 
     let bundle = open(rewound(export)?, Some(&known()))?;
@@ -33,15 +36,30 @@ pub fn preload(export: &File, station: &StationArgs) -> Result<()> {
         after.trust().fork_with(&contents.trust).is_none(),
         "its amendments contradict this boat's; start the boat, and leave out --stopped"
     );
+    let is_new = !contents.records.iter().any(|record| is_a_stage(record));
     let bytes = bar("Saving", export.metadata()?.len()).wrap_read(rewound(export)?);
-    save(open(bytes, Some(&known()))?, known(), &store)
-        .context("only a part of it is saved, which does no harm; run the same command again")
+    save(open(bytes, Some(&known()))?, known(), &store, is_new)
+        .and_then(|()| after.iter().filter(|_| is_new).try_for_each(|ledger| keep_apart(ledger, &store)))
+        .context("only a part of it is saved, which does no harm; run the same command again")?;
+    drop((store, lock));
+    let saved = Data::open(&config.data)?.contents;
+    after.iter().try_for_each(|ledger| ensure_buildable(ledger, &saved))
 }
 
-fn save(mut bundle: BundleReader<impl Read>, mut ledgers: Ledgers, store: &Store) -> Result<()> {
+fn is_a_stage(record: &Record) -> bool {
+    matches!(record.content, Content::Stage(_))
+}
+
+fn save(
+    mut bundle: BundleReader<impl Read>,
+    mut ledgers: Ledgers,
+    store: &Store,
+    is_new: bool,
+) -> Result<()> {
     while let Some(part) = bundle.next_part()? {
         let release = part.records.first().and_then(|record| record.content.release()).cloned();
-        let records = news(&mut ledgers, part.records);
+        let mut records = news(&mut ledgers, part.records);
+        records.retain(|record| !(is_new && is_a_stage(record)));
         let records = (!records.is_empty()).then_some(Job::SaveRecords(records));
         let release = release.filter(|it| !part.chunks.is_empty() && !ledgers.is_rolled_back(it));
         for job in records.into_iter().chain(release.map(|it| Job::SaveDelta(it, part.chunks))) {
@@ -51,6 +69,43 @@ fn save(mut bundle: BundleReader<impl Read>, mut ledgers: Ledgers, store: &Store
                 _ => unreachable!("a job is answered in kind"),
             }
         }
+    }
+    Ok(())
+}
+
+/// Saves the stages of the releases that boats are to run.
+fn keep_apart(ledger: &Ledger, store: &Store) -> Result<()> {
+    let due = Vec::from_iter(ledger.to_be_run().map(Release::id));
+    let is_due =
+        |it: &&Verified<Record>| matches!(&it.content, Content::Stage(it) if due.contains(&it.release));
+    let stages = Vec::from_iter(ledger.records().filter(is_due));
+    if !stages.is_empty() {
+        store.save_preloaded(ledger.track(), &stages)?;
+    }
+    Ok(())
+}
+
+/// Fails unless whole deltas lead from a built version to each release that boats are to run. The export's rollbacks
+/// must count in any case, so this is asked once they are saved.
+fn ensure_buildable(ledger: &Ledger, saved: &Contents) -> Result<()> {
+    let saved = saved.of(ledger.track()).context("a track's declaration is not saved")?;
+    let is_built = |release: &Release| release.is_blank() || saved.built.contains(release);
+    let has_delta = |release: &Release| {
+        saved.deltas.iter().any(|(it, held)| it == release && *held == release.layout(Part::Delta).all())
+    };
+    for goal in ledger.to_be_run() {
+        let mut lineage = successors(Some(goal), |release| ledger.base_of(release));
+        let root = lineage.find(|release| is_built(release) || !has_delta(release));
+        let on_track =
+            Some(ledger.track()).filter(|it| !it.is_default()).map(|it| format!(" of the track {it}"));
+        ensure!(
+            root.is_some_and(is_built),
+            "version {}{} cannot be built from this file and what the folder has, since a delta on the way to it is \
+             missing. Its records are saved, and a boat would fetch the model by radio. Use a whole export, or publish the \
+             model with `--base 1` and preload that",
+            goal.version,
+            on_track.unwrap_or_default()
+        );
     }
     Ok(())
 }

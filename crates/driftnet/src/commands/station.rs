@@ -8,6 +8,7 @@ use driftnet_host::{
     data::{Data, SECOND_IS_UNREAD, of_track},
     identity, lease,
     own_tracks::kind_of,
+    unproven::{self, Unproven},
     warn,
 };
 use driftnet_release::Release;
@@ -41,13 +42,16 @@ pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
     let config = station.config()?;
     let mut data = Data::open_both(&config, timers::RECOVER_SECOND_PLACE_TIMEOUT)?;
     lease::heed_holds(&config, &mut data.contents);
-    let is_unsure = data.contents.second_is_unread && !identity::roster_path(&config.identity).exists();
+    let is_aboard = !identity::roster_path(&config.identity).exists();
+    let is_unsure = data.contents.second_is_unread && is_aboard;
+    is_aboard.then(|| Unproven::find(&config, &mut data));
     let recover_track = |data: &Data, contents| {
         let release = recover_track(data, contents)?;
         if is_unsure && !release.is_factory() && kind_of(release.track()).is_none() {
             data.store.run(Job::Unlink(release));
             bail!(SECOND_IS_UNREAD);
         }
+        ensure!(!unproven::bars(&config, contents, release.version), unproven::REFUSAL);
         Ok(release)
     };
     let named = of_track(&data.contents, config.track)?;

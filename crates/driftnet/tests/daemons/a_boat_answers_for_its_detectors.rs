@@ -151,6 +151,23 @@ fn killed_in_a_revert() -> Harbour {
     harbour
 }
 
+#[test]
+fn a_fallback_that_loads_as_the_daemon_dies_is_stopped_by_nobody() {
+    let confirms_late = format!("{LOAD}; while [ -e slow ]; do sleep 0.1; done");
+    let mut harbour = on_version_2(&commands(&confirms_late));
+    harbour.touch("slow");
+    harbour.at_shore("rollback 2");
+    harbour.wait_until_it_has("1");
+    harbour.wait_until("there is a deputy", || deputy(&harbour).is_some());
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_file(harbour.path("auk/slow")).unwrap();
+    harbour.wait_until("every deputy is gone", || deputy(&harbour).is_none());
+    assert_eq!(harbour.read("auk/stops"), "", "the deputy stopped it");
+    harbour.start("auk");
+    harbour.wait_running("auk", 1);
+    assert_eq!(harbour.read("auk/stops"), "", "the next daemon stopped it");
+}
+
 fn deputy(harbour: &Harbour) -> Option<Pid> {
     deputies(harbour).next()
 }

@@ -1,6 +1,6 @@
 //! The command `may_switch`, and its waiver.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use serde_json::json;
 
@@ -50,4 +50,19 @@ fn a_boat_waits_for_a_yes_or_an_admins_waiver_and_reverts_without_either() {
     fs::remove_file(harbour.path("auk/moored")).unwrap();
     harbour.at_shore("rollback 2");
     ["auk", "brant"].iter().for_each(|boat| harbour.wait_running(boat, 1));
+}
+
+#[test]
+fn the_recipe_for_may_switch_says_yes_only_to_what_it_has_read() {
+    for text in [include_str!("../../../../docs/detectors.md"), driftnet_host::config::STARTER] {
+        let recipe = text.split("may_switch = \"").nth(1).unwrap().split('"').next().unwrap();
+        let survey = tempfile::tempdir().unwrap();
+        let recipe = recipe.replace("/run/survey", survey.path().to_str().unwrap());
+        let answer = || Command::new("sh").args(["-c", &recipe]).output().unwrap().status.code();
+        assert!(answer() > Some(1), "it does not fail when it finds nothing");
+        for (state, code) in [("on-line\n", 1), ("turning\n", 0)] {
+            fs::write(survey.path().join("state"), state).unwrap();
+            assert_eq!(answer(), Some(code));
+        }
+    }
 }

@@ -72,6 +72,45 @@ fn a_preloaded_image_has_the_releases_and_rollbacks_without_a_word_from_anyone()
 }
 
 #[test]
+fn a_boat_knows_its_labels_before_it_has_heard_anyone() {
+    let mut harbour = with_identities(&["auk"], "name,labels\nauk,ice\n");
+    harbour.copy("image/data", "auk/data");
+    harbour.configure("auk", "");
+    harbour.start("auk");
+    assert_eq!(harbour.status("auk")["labels"], json!(["ice", "new"]));
+}
+
+#[test]
+fn boats_from_one_image_switch_only_on_the_fleets_word_and_a_preload_must_be_whole() {
+    let mut harbour = with_identities(&["auk", "brant", "coot"], "name\nauk\nbrant\ncoot\n");
+    harbour.copy("image/data", "auk/data");
+    harbour.configure("auk", "");
+    harbour.start("shore");
+    harbour.start("auk");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.at_shore("export all");
+    harbour.at_shore("export records --records-only");
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.refused("import records --stopped --config image/driftnet.toml", &["version 2 cannot be built"]);
+    harbour.ok("import all --stopped --config image/driftnet.toml");
+
+    for boat in ["brant", "coot"] {
+        harbour.copy("image/data", &format!("{boat}/data"));
+        harbour.configure(boat, "");
+        harbour.start(boat);
+    }
+    for boat in ["brant", "coot"] {
+        harbour.wait_for(boat, "built", 2);
+        harbour.wait_until("the sisters agree", || harbour.status(boat)["neighbours_in_step"] == 1);
+        assert_eq!(harbour.status(boat)["releases"][0]["allowed"], false);
+    }
+    harbour.start("auk");
+    ["brant", "coot"].iter().for_each(|boat| harbour.wait_running(boat, 2));
+    assert_eq!(harbour.count("coot", "built", 2), 1);
+}
+
+#[test]
 fn status_shows_one_boats_route_and_what_it_waits_for() {
     let harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);

@@ -115,6 +115,44 @@ fn a_full_btrfs_disk_takes_a_rollback() {
     assert!(contents.unwrap().1.records.iter().any(|it| matches!(it.content, Content::Rollback(_))));
 }
 
+/// Disks that refuse even a write into the log's reserve may have lost a rollback.
+#[test]
+fn a_canary_that_boots_on_such_disks_runs_its_older_version_until_it_meets_a_station() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    let load = "'cat $DRIFTNET_MODEL/name > runs'";
+    harbour.configure(
+        "auk",
+        &format!("[detector]\nactivate = {load}\nactivate_folder = {load}\nstop = ': > runs'"),
+    );
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 50");
+    harbour.wait_for("auk", "activated", 2);
+    switch_off(&mut harbour);
+    harbour.stop("shore", Signal::TERM);
+    // Only these say that the places have taken a write in this boot.
+    ["auk/data", "auk/second"]
+        .iter()
+        .for_each(|it| _ = fs::remove_file(harbour.path(it).join("detectors.json")));
+    let _read_only =
+        ["auk/data", "auk/second"].map(|place| disk.fault(Calls::CHANGE, place, Effect::Fail(libc::EROFS)));
+    for command in ["recover", "guard"] {
+        let output = harbour.run_with(disk.driftnet(), &format!("{command} --config auk/driftnet.toml"));
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("may have forgotten a rollback"),
+            "{output:?}"
+        );
+    }
+    harbour.start_with("auk", disk.driftnet());
+    harbour.wait_until("it has a model", || !harbour.read("auk/runs").is_empty());
+    assert_eq!(harbour.read("auk/runs"), "1");
+    harbour.start("shore");
+    wait_loaded(&harbour, "2");
+    harbour.wait_until("the guard passes it", || {
+        harbour.run("guard --config auk/driftnet.toml").status.success()
+    });
+}
+
 /// A known issue. A full ZFS, or a full btrfs with a snapshot, refuses even a write into the log's reserve, in both places.
 #[test]
 fn a_full_disk_on_which_no_reserve_works() {

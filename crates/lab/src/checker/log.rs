@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::second::SecondPlace;
 use crate::{
     history::{Happening, Life, Line, Memory},
-    scenario::Version,
+    scenario::{FACTORY, Version},
 };
+
+/// Seconds in which a daemon that has started says what is on its disk.
+const AT_ONCE: f64 = 0.1;
 
 pub(crate) struct Logs<'a> {
     pub boats: BTreeMap<&'a str, Log<'a>>,
@@ -71,6 +74,16 @@ impl<'a> Log<'a> {
     /// Whether the second place was sure to hold this rollback, for the first start from this line on.
     pub fn second_holds(&self, line: usize, version: Version) -> bool {
         self.in_second.range(line..).next().is_some_and(|(_, holds)| holds.contains(&version))
+    }
+
+    /// The versions that the boat holds a stage of 100% for at this start, and the factory's. It names its stages at once.
+    pub fn through_at_start(&self, start: &Entry) -> BTreeSet<Version> {
+        let at_once = self.entries.iter().filter(|it| it.t >= start.t && it.awake <= start.awake + AT_ONCE);
+        let named = at_once.filter_map(|it| match *it.event {
+            Happening::HeardStage { version, percent: 100.0 } => Some(version),
+            _ => None,
+        });
+        named.chain([FACTORY]).collect()
     }
 
     pub fn end(&self) -> Entry<'a> {

@@ -3,11 +3,12 @@
 //! If the lab has kept it from loading a fallback, it is enough that the detector is stopped in that time. What a
 //! boat says that it runs is checked here too, since that is how anyone knows of a revert.
 //!
-//! The known issue is let pass, and no more: a boat that has lost a rollback in both places, and is alone.
+//! The known issue is let pass, and no more: a boat that has lost a rollback in both places, and is alone. If those
+//! places still take no write, and the version was on trial, the boat must also have been unable to load an older one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Breach, Log, was_alone};
+use super::{Breach, Entry, Log, was_alone};
 use crate::{history::Happening, misbehaviour::Misbehaviour, scenario::Version};
 
 /// Seconds of being up and not paused.
@@ -43,6 +44,11 @@ pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
                 breaches
                     .push((entry.t, format!("ran version {version} again before it had asked any station")));
             }
+            Happening::Running { version, .. }
+                if lost.contains(version) && could_suspect(log, line, *version) =>
+            {
+                breaches.push((entry.t, format!("ran version {version} again, on disks that took no write")));
+            }
             Happening::FalseStatus { version } => {
                 breaches
                     .push((entry.t, format!("said that it ran version {version}, and its detector did not")));
@@ -64,6 +70,19 @@ pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
         breaches.push((heard, what));
     }
     breaches
+}
+
+/// Whether the boat has started unwritable with the version on trial, has had no station in range, and could load another.
+fn could_suspect(log: &Log, line: usize, version: Version) -> bool {
+    let before = &log.entries[..line];
+    let run = &before[before.iter().rposition(|it| it.event.stops()).unwrap_or(0)..];
+    let Some(start) = run.iter().find(|it| *it.event == Happening::StartedUnwritable) else { return false };
+    let range = before.iter().rfind(|it| matches!(it.event, Happening::InRange { .. }));
+    let is_alone = range.is_some_and(|it| {
+        it.t <= start.t && matches!(it.event, Happening::InRange { stations } if stations.is_empty())
+    });
+    let is_hindered = |it: &Entry| matches!(it.event, Happening::Detector { .. } | Happening::Rot { .. });
+    is_alone && !log.through_at_start(start).contains(&version) && !before.iter().any(is_hindered)
 }
 
 /// Whether the detector was made unable to load a fallback quickly, at any time in a revert that began at `heard`.

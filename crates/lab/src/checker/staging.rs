@@ -9,6 +9,7 @@
 //!   That excuse lasts until a version is activated.
 //! - A boat may leave a version whose stage lets it step back, for the one before. Until it returns, it may also pass
 //!   that version on its way back from a newer one.
+//! - A boat that starts on disks which take no write may leave the versions that it has heard no stage of 100% for.
 //! - A boat that lost its records may start on anything that a stage once allowed it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +59,10 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
                 breaches.push((entry.t, format!("obeyed the order of event {order}, which was refused")));
             }
             Happening::Activated { version } => course.activate(version),
+            Happening::StartedUnwritable => {
+                let held = log.through_at_start(entry);
+                course.set_aside.extend(course.loaded.difference(&held));
+            }
             Happening::LoadFailed { version } if revert.hindered == Some(true) => {
                 _ = course.refused.insert(version)
             }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use driftnet_node::{Answer, Hook, Settings, Time};
 use driftnet_release::TrackName;
 use driftnet_shore::{Credentials, Station};
-use driftnet_store::{Done, Identity, Job, Remembered, Store, StoreError};
+use driftnet_store::{Done, Identity, Job, Place, Remembered, Store, StoreError};
 
 use super::{disk::MemoryDisk, lanes::Lanes, world::World};
 use crate::{history::Happening, units::Micros};
@@ -15,6 +15,8 @@ use crate::{history::Happening, units::Micros};
 pub(super) struct Daemon {
     pub node: Station,
     pub lanes: Lanes,
+    /// It started on a version that was on trial, and neither place took a write.
+    pub is_unwritable: bool,
     /// What the detector's command will do, and when.
     under_way: Vec<(Micros, Work)>,
 }
@@ -43,12 +45,20 @@ impl Daemon {
         let remembered = Remembered::read(&**second).unwrap_or_default();
         let identity = Identity { boat: settings.id, key: Some(settings.key.public()) };
         let identity = Some(identity).filter(|it| !it.boat.is_shore());
-        let (store, contents) =
+        let (store, mut contents) =
             Store::open_as(identity, disk.clone(), world.math.clone(), Some(second.clone()), remembered)?;
+        // The simulator has no memory that outlasts a daemon, so every start stands for a boot.
+        let is_unwritable = identity.is_some()
+            && contents.has_trials()
+            && ![Place::Data, Place::Second].into_iter().any(|place| store.takes_a_write(place)());
+        if is_unwritable {
+            contents.doubt_trials();
+        }
         let node = Station::new(settings, credentials, contents, now, unix_s);
         Ok(Self {
             node,
             lanes: Lanes::new(store, disk.clone(), second.clone(), world.processor),
+            is_unwritable,
             under_way: Vec::new(),
         })
     }

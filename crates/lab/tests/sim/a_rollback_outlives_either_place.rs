@@ -89,11 +89,55 @@ fn both_places_lost_on_a_boat_that_is_alone() {
     play(&restored(BOTH), true);
 }
 
-/// A true limit: a lone boat that could save the rollback nowhere cannot know of it after a restart.
+/// A true limit: a lone boat that could save the rollback nowhere, and whose disks work again, has no sign of it.
 #[test]
 #[should_panic(expected = "it ran the rolled-back version again")]
 fn both_places_read_only_on_a_boat_that_is_alone() {
     play(&restarted_after_a_read_only_spell(BOTH), true);
+}
+
+/// What a canary's detector is given once it has started alone, on places that still take no write.
+fn after_an_unwritable_start(misbehaviour: &str, is_rolled_back: bool) -> Vec<(f64, u32)> {
+    let mut events = vec![
+        event("at = '0s'", "publish", "version = 2\ndelta = '50kB'"),
+        event("at = '0s'", "stage", "version = 2\npercent = 99"),
+        on_boat("3m", "read-only", BOTH),
+        on_boat("5m", "cut", ""),
+        on_boat("6m", "kill", ""),
+        on_boat("362s", "start", ""),
+        event("at = '12m'", "heal", ""),
+    ];
+    events.extend(is_rolled_back.then(|| event("at = '4m'", "rollback", "version = 2")));
+    events.extend(
+        (!misbehaviour.is_empty())
+            .then(|| on_boat("361s", "detector", &format!("misbehaviour = '{misbehaviour}'"))),
+    );
+    let outcome = sim::run(&scenario(RADIOS[0], &events, ""), sim::Options::default()).unwrap();
+    assert!(outcome.report.violations.is_empty(), "{:#?}", outcome.report.violations);
+    let since = outcome.history.iter().filter(|line| line.boat == "boat12" && line.t > 362.0);
+    since
+        .filter_map(|line| {
+            matches!(line.event, Happening::Running { .. }).then_some(line.t).zip(line.event.version())
+        })
+        .collect()
+}
+
+#[test]
+fn both_places_still_read_only_on_a_canary_that_is_alone() {
+    let loads = after_an_unwritable_start("", true);
+    assert!(loads[0].0 < 400.0 && loads.iter().all(|&(_, version)| version == 1), "{loads:?}");
+}
+
+#[test]
+fn that_canary_returns_to_a_live_version_once_it_has_met_a_station() {
+    let loads = after_an_unwritable_start("", false);
+    assert!(matches!(loads[..], [(_, 1), (back, 2), ..] if (720.0..780.0).contains(&back)), "{loads:?}");
+}
+
+#[test]
+fn and_keeps_it_if_no_command_can_load_another() {
+    let loads = after_an_unwritable_start("only-current", false);
+    assert!(matches!(loads[..], [(at, 2), ..] if at < 400.0), "{loads:?}");
 }
 
 #[test]

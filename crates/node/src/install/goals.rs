@@ -64,8 +64,13 @@ impl Goals {
         let anchors = heads.into_iter().filter_map(|head| anchor(head?, ledger, installed, in_demand));
         let anchors = anchors.filter(|anchor| target.is_none_or(|target| target.version < anchor.version));
 
+        let preloaded = installed.preloaded(ledger, boat).filter(|release| {
+            target.is_none_or(|it| it.version < release.version)
+                && upgrade::is_at_hand(release, ledger, installed, table)
+        });
+
         let mut to_build = installed.damaged(ledger);
-        for goal in target.into_iter().chain(stopgap).chain(found).chain(anchors) {
+        for goal in target.into_iter().chain(stopgap).chain(preloaded).chain(found).chain(anchors) {
             if !to_build.contains(goal) {
                 to_build.push(goal.clone());
             }

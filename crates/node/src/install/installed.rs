@@ -39,6 +39,9 @@ pub(crate) struct Installed {
     displaced: BTreeSet<ReleaseId>,
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
+    /// The versions whose rollback the boat may have forgotten. They count as set aside, until a station could have told it.
+    unproven: Vec<Version>,
+    preloaded: Vec<Stage>,
     is_the_daemons_own: bool,
     runs_from_memory: bool,
     /// The version that a hold is keeping the boat on.
@@ -123,6 +126,8 @@ impl Installed {
         let built = contents.built.iter().map(|release| (key(release), Built::new(release, None))).collect();
         let mut installed = Self { built, unfinished: contents.unfinished.clone(), kept, ..Self::default() };
         installed.is_the_daemons_own = contents.is_the_daemons_own;
+        installed.unproven.extend(contents.unproven.iter().filter(|_| !contents.is_the_daemons_own));
+        installed.preloaded.clone_from(&contents.preloaded);
         contents.marks.iter().for_each(|(release, mark)| installed.mark(release, *mark));
         installed.runs_from_memory = contents.runs_from_memory;
         installed
@@ -305,7 +310,26 @@ impl Installed {
     }
 
     fn is_set_aside(&self, release: &Release) -> bool {
-        self.set_aside.contains(&release.version)
+        self.set_aside.contains(&release.version) || self.unproven.contains(&release.version)
+    }
+
+    /// Newest first.
+    pub fn unproven(&self) -> &[Version] {
+        &self.unproven
+    }
+
+    pub fn end_doubt_of_trials(&mut self) {
+        self.unproven.clear();
+    }
+
+    /// The newest version that a preloaded stage names for this boat, if that would be a move forward.
+    pub fn preloaded<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> Option<&'a Release> {
+        let own = self.preloaded.iter().filter(|stage| stage.includes(boat));
+        let named =
+            own.filter_map(|stage| ledger.release(stage.version).filter(|it| it.id() == stage.release));
+        let newest = named.filter(|release| !ledger.is_rolled_back(release)).max_by_key(|it| it.version)?;
+        let is_newer = self.last_known_good(ledger).is_none_or(|good| good.version < newest.version);
+        (is_newer && !self.is_given_up(newest)).then_some(newest)
     }
 
     /// The versions that the boat may move forward to, newest first.

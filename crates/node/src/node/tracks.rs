@@ -85,6 +85,11 @@ impl Node {
         self.track(release.track()).installed().is_held_on(release)
     }
 
+    /// Whether the boat still keeps off some of the [`unproven`](Contents::unproven) versions that it started with.
+    pub fn is_unproven(&self) -> bool {
+        self.tracks.iter().any(Track::is_unproven)
+    }
+
     /// What the track's detector has, as far as this boat can know.
     pub fn detector_has(&self, track: TrackName) -> Has<'_> {
         self.track(track).has(self.cx.now)

@@ -66,6 +66,11 @@ impl Waking {
         self.phase == WakePhase::Met && self.is_sure && !self.awaits_a_place
     }
 
+    /// Whether a station, or the crew's bundle, has had its chance to tell of what this boat has missed.
+    pub fn has_met_a_station(&self) -> bool {
+        self.phase == WakePhase::Met
+    }
+
     pub fn heard_a_station(&mut self, now: Time) {
         self.first_heard.get_or_insert(now);
     }

@@ -12,6 +12,7 @@ mod jobs;
 mod lost_list;
 mod service;
 mod status;
+mod unproven;
 mod versions;
 
 use std::time::Duration;
@@ -74,6 +75,7 @@ pub(crate) struct Track {
     /// had begun in an earlier one.
     before_shores_hold: Option<(Option<Version>, Option<Version>)>,
     lost_list: lost_list::LostList,
+    has_told_of_unproven: bool,
     /// The daemon may be ending so that the launcher can try this version, which must therefore stay.
     pending_at_end: Option<Release>,
     retries: Retries,
@@ -135,6 +137,7 @@ impl Track {
             lease_began_on: None,
             before_shores_hold: None,
             lost_list: Default::default(),
+            has_told_of_unproven: false,
             pending_at_end: None,
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
@@ -224,6 +227,7 @@ impl Track {
     pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
         self.follow_shores_hold(shared);
         self.review_held_version(shared);
+        self.review_unproven(shared);
         let Shared { cx, interfaces, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
             self.activator.note_amendment(gossip.waking.amended_at(cx.now));

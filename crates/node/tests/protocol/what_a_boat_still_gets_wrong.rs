@@ -179,7 +179,7 @@ fn a_pause_in_a_revert_before_a_newer_load_is_confirmed_costs_no_step_back() {
     assert!(!boat.loads().contains(&1), "it stepped back");
 }
 
-/// 1.13.
+/// 1.13. Its `activate` was killed with it, and so has left no note of how it ended.
 #[test]
 #[should_panic(expected = "a sound detector was stopped")]
 fn a_daemon_that_was_away_past_the_deadline_does_not_stop_the_fallback() {

@@ -336,6 +336,7 @@ impl Boat {
                 if world.true_radio.unyielding.iter().any(|name| name == world.chart.name(self.station)) {
                     daemon.node.state_other_traffic(RadioNumber::FIRST, OtherTraffic::Absent);
                 }
+                self.note(daemon.is_unwritable.then_some(Happening::StartedUnwritable));
                 self.daemon = Some(Box::new(daemon));
                 self.read_clocks(world);
             }

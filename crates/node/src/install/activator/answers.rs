@@ -98,6 +98,7 @@ impl Activator {
         self.finish(now, out, change.release, LoadState::Unloaded);
         if change.step == (Step::Activate { swapped: false }) {
             // Most likely there is no such command.
+            self.lacks_activate_folder = true;
             self.detector.watchdog.stop_now(now);
         } else if self.detector.watchdog.elapsed(now).is_some() && self.ending.is_none() {
             self.waits.fall_back_at = now + ACTIVATE_RETRY;

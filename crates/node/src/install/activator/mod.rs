@@ -67,6 +67,8 @@ pub(crate) struct Activator {
     refuses: Option<Version>,
     /// Such a version could not be read, or its `activate` could not be run, and nothing has loaded since.
     is_unreachable: bool,
+    /// `current` could not be moved, and `activate_folder` did not run.
+    lacks_activate_folder: bool,
     /// A revert has fallen past some version, and is not over until that version has had one more try.
     owes_a_try: bool,
     /// The first load may go back up to this version, which an earlier run left for damage.
@@ -129,6 +131,7 @@ impl Activator {
             hung: HungWrites::default(),
             refuses: None,
             is_unreachable: false,
+            lacks_activate_folder: false,
             owes_a_try: false,
             returns_to: None,
             unlink_at: now,

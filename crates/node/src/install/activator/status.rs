@@ -64,6 +64,11 @@ impl Activator {
         self.refuses_any() || self.is_unreachable
     }
 
+    /// Whether an older version has failed to load for over a minute, or no command can load one.
+    pub fn cannot_fall_back(&self) -> bool {
+        self.lacks_activate_folder || self.running().is_none() && self.waits.failures >= LASTING_FAILURES
+    }
+
     pub fn refuses(&self, release: &Release) -> bool {
         self.refuses == Some(release.version)
     }

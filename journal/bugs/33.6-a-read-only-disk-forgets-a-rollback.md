@@ -1,0 +1,18 @@
+# 33.6: a read-only disk and a reboot brought back a rolled-back version (partly fixed)
+
+**Found by** an independent check that followed up the known limits, on a real ext4 disk.
+
+**Seen.** A canary with both places on one disk obeyed a rollback after that disk had turned read-only. It rebooted out of range.
+`recover` and `guard` passed the version, and the daemon loaded it after 20 seconds.
+
+**Cause.** The rollback lay only in memory, and no start asked whether one could have been saved.
+
+**Fix.** A boot at which no place takes a write runs no version that is on trial, until the boat has met a station. That also covers a full
+ZFS or btrfs ([2.45](2.45-no-reserve-on-btrfs.md)). [831](../831-a-boot-on-disks-that-take-no-write.md) has the design, the cost and what is left. The lab's checker no
+longer excuses such a boat.
+
+**Tests.** `both_places_still_read_only_on_a_canary_that_is_alone` and the two after it, and on real daemons
+`a_canary_that_boots_on_such_disks_runs_its_older_version_until_it_meets_a_station`.
+
+**Expected to fail.** `both_places_read_only_on_a_boat_that_is_alone` and `both_places_lost_on_a_boat_that_is_alone`, in which the disks work and
+hold no trace. So is `a_full_disk_on_which_no_reserve_works`, whose disk refuses every write, so that no ballast could help.
