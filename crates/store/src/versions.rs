@@ -76,19 +76,23 @@ impl Store {
 
     /// The version that `current` leads to, if that is neither rolled back nor barred by a hold, and still verifies.
     pub fn verify_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
-        self.allowed_current(contents).filter(|current| self.verify(current).is_ok())
+        self.allowed_current(contents).filter(|current| self.is_sound(current))
     }
 
-    /// As [`Self::verify_current`], but overlooks what a store that may write would put right, such as an added file.
-    pub fn verify_signed_files_of_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
-        let current = self.allowed_current(contents)?;
-        let index = twice(|| self.index_or_rescan(current)).ok()?;
-        self.read_blocks(current, &index).ok()?;
-        let flaws = twice(|| self.flaws(current, &index)).ok()?;
-        (!flaws.incomplete && !flaws.diverted).then_some(current)
+    /// Reads the whole version.
+    pub fn is_sound(&self, release: &Release) -> bool {
+        self.verify(release).is_ok()
     }
 
-    fn allowed_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
+    /// As [`Self::is_sound`], but overlooks what a store that may write would put right, such as an added file.
+    pub fn has_sound_signed_files(&self, release: &Release) -> bool {
+        let Ok(index) = twice(|| self.index_or_rescan(release)) else { return false };
+        self.read_blocks(release, &index).is_ok()
+            && twice(|| self.flaws(release, &index)).is_ok_and(|flaws| !flaws.incomplete && !flaws.diverted)
+    }
+
+    /// The version that `current` leads to, if that is neither rolled back nor barred by a hold. It is not read.
+    pub fn allowed_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
         let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false));
         let is_own =
             |current: &Release| !contents.is_inherited || contents.fallbacks().any(|it| it == current);

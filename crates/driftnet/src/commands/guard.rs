@@ -13,7 +13,7 @@ use driftnet_host::{
     unsaved::Unsaved,
 };
 use driftnet_node::Status;
-use driftnet_release::{Direct, Version};
+use driftnet_release::{Direct, Release, Version};
 use driftnet_store::{RealDisk, Remembered, Store, version_in};
 use serde_json::json;
 
@@ -24,8 +24,7 @@ const LISTENING: &str =
     "`driftnet boat` has just started, and starts the detector once it has listened for missed rollbacks";
 
 pub fn run(config: &Config, format: Format) -> Result<()> {
-    let daemon =
-        Client::new(config).with_timeout(timers::GUARD_TIMEOUT).status().ok().map(|station| station.status);
+    let daemon = ask_daemon(config);
     // This runs in every `activate`, where there is no time to read the model again. At any other time the daemon's
     // verification may be minutes old.
     let loading = daemon.as_ref().filter(|daemon| daemon.loading != Some(false));
@@ -40,6 +39,10 @@ pub fn run(config: &Config, format: Format) -> Result<()> {
     format.tell(json!({ "current": version }), format_args!("The detector may start on version {version}."))
 }
 
+fn ask_daemon(config: &Config) -> Option<Status> {
+    Client::new(config).with_timeout(timers::GUARD_TIMEOUT).status().ok().map(|station| station.status)
+}
+
 /// The version that the daemon has verified, if `current` still leads there. An old data folder may have come back since.
 fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
     let target = fs::read_link(config.current()).ok()?;
@@ -49,7 +52,20 @@ fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
     daemon.current.filter(|&version| version_in(name, config.track) == Some(version) && !is_rolled_back)
 }
 
+/// Reading a model can take half a minute, in which it may be rolled back. So all else is looked at again afterwards.
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
+    let (store, current) = allowed_current(config, daemon)?;
+    // This command may change nothing. A daemon that runs the version clears its folder of anything unsigned.
+    let is_sound = match daemon.and_then(|daemon| vouched_for(config, daemon)) {
+        Some(_) => store.has_sound_signed_files(&current),
+        None => store.is_sound(&current),
+    };
+    ensure!(is_sound && allowed_current(config, ask_daemon(config).as_ref())?.1 == current, REFUSAL);
+    Ok(current.version)
+}
+
+/// The version that `current` leads to, if neither the records nor the daemon forbid it.
+fn allowed_current(config: &Config, daemon: Option<&Status>) -> Result<(Store, Release)> {
     let mut remembered =
         read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
     remembered.is_unread = remembered.is_unread || leads_nowhere(&config.second);
@@ -65,12 +81,7 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
         Unproven::recall(config, &mut contents);
     }
     let of_track = of_track(&contents, config.track)?;
-    // This command may change nothing. A daemon that runs the version clears its folder of anything unsigned.
-    let current = match vouched_for {
-        Some(_) => store.verify_signed_files_of_current(of_track),
-        None => store.verify_current(of_track),
-    };
-    let current = current.context(REFUSAL)?;
+    let current = store.allowed_current(of_track).context(REFUSAL)?;
     ensure!(!unproven::bars(config, of_track, current.version), unproven::REFUSAL);
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
@@ -81,5 +92,5 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     let has_loaded_it =
         daemon.is_some_and(|daemon| [daemon.running, daemon.current].contains(&Some(current.version)));
     ensure!(!contents.second_is_unread || current.is_factory() || has_loaded_it, SECOND_IS_UNREAD);
-    Ok(current.version)
+    Ok((store, current.clone()))
 }

@@ -290,6 +290,22 @@ fn the_guard_passes_no_version_while_the_daemon_listens_for_missed_rollbacks() {
 }
 
 #[test]
+fn the_guard_passes_no_version_that_was_rolled_back_while_it_read() {
+    // The version stays on the disk for as long as the detector may have it.
+    let harbour = on_version_2(&commands(&format!("while [ -e slow ]; do sleep 0.1; done; {LOAD}")));
+    let disk = FaultyDisk::new();
+    let reading = disk.fault(Calls::READ, "weights/head", Effect::Hang);
+    let mut guard = disk.driftnet();
+    let mut guard = guard.args(GUARD.split(' ')).current_dir(harbour.path("")).spawn().unwrap();
+    harbour.wait_until("it reads the model", || reading.struck() > 0);
+    harbour.touch("slow");
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("auk", "heard_rollback", 2);
+    drop(reading);
+    assert!(!guard.wait().unwrap().success());
+}
+
+#[test]
 fn shore_has_no_detector_to_stop_when_its_model_is_damaged() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.wait_until("shore has a second place", || harbour.path("shore/second/charter").exists());
