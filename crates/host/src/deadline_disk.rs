@@ -87,8 +87,8 @@ impl Disk for DeadlineDisk {
         self.disk.read(file, range)
     }
 
-    fn evict(&self, file: &Path) {
-        self.disk.evict(file);
+    fn evict_part(&self, file: &Path, range: Range<u64>) {
+        self.disk.evict_part(file, range);
     }
 
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {

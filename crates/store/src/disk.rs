@@ -4,6 +4,7 @@ use std::{
     ffi::OsString,
     fs::{self, File, OpenOptions, Permissions},
     io::{self, ErrorKind},
+    num::NonZero,
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
@@ -62,7 +63,11 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
     /// Drops the cached pages of a file that was synced long ago, without waiting for any write. Pages that a process has mapped stay.
-    fn evict(&self, _file: &Path) {}
+    fn evict(&self, file: &Path) {
+        self.evict_part(file, 0..i64::MAX as u64);
+    }
+    /// The same for these bytes of it, and some on either side.
+    fn evict_part(&self, _file: &Path, _range: Range<u64>) {}
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
@@ -223,9 +228,14 @@ impl Disk for RealDisk {
         })
     }
 
-    fn evict(&self, file: &Path) {
+    fn evict_part(&self, file: &Path, range: Range<u64>) {
+        /// Linux keeps any page that the range covers only in part, and its largest pages are of this size.
+        const HUGE_PAGE: u64 = 2 << 20;
         if let Ok(file) = open_to_read(&self.root.join(file)) {
-            let _ = fadvise(&file, 0, None, Advice::DontNeed);
+            let start = range.start / HUGE_PAGE * HUGE_PAGE;
+            let len = range.end.next_multiple_of(HUGE_PAGE) - start;
+            let _ =
+                fadvise(&file, start, NonZero::new(len).filter(|_| len <= i64::MAX as u64), Advice::DontNeed);
         }
     }
 

@@ -1,7 +1,7 @@
 //! A model's files on a disk, read and written as one run of bytes.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
@@ -94,12 +94,21 @@ impl ModelFiles {
         Self { disk, math, folder, ends: Ends::of(&files), files }
     }
 
-    /// Sees to it that these blocks are next read from the disk itself.
+    /// Sees to it that these blocks are next read from the disk itself. The rest stays in the cache, where a detector that
+    /// is loading the model may need it.
     pub(crate) fn evict(&self, blocks: &BitSet) {
+        self.parts(blocks)
+            .into_iter()
+            .for_each(|(file, part)| self.disk.evict_part(&self.folder.join(file), part));
+    }
+
+    /// For each file that these blocks lie in, the bytes from the first of them to the last.
+    fn parts(&self, blocks: &BitSet) -> BTreeMap<&str, Range<u64>> {
         let spans =
             blocks.iter().flat_map(|number| self.ends.spans(&self.files, block_range(number, self.size())));
-        let files: BTreeSet<_> = spans.map(|(file, _)| &file.path).collect();
-        files.into_iter().for_each(|file| self.disk.evict(&self.folder.join(file)));
+        let mut parts = BTreeMap::new();
+        spans.for_each(|(file, part)| parts.entry(&file.path[..]).or_insert(part.clone()).end = part.end);
+        parts
     }
 
     /// Writes over one block, and syncs it.
@@ -212,5 +221,22 @@ impl Ends {
             .take_while(move |&(_, start, _)| start < range.end)
             .map(move |(file, start, end)| (file, range.start.max(start) - start..range.end.min(end) - start))
             .filter(|(_, part)| !part.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_release::BLOCK_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn the_scrub_leaves_the_rest_of_a_model_in_the_cache() {
+        let block = BLOCK_SIZE as u64;
+        let file = |path: &str| ModelFile { path: path.into(), len: 10 * block + 5, executable: false };
+        let files = ["a", "b", "c"].map(file).to_vec();
+        let model = ModelFiles::new(Arc::new(RealDisk::new("")), Arc::new(Direct), PathBuf::new(), files);
+        let parts = BTreeMap::from([("a", 9 * block..10 * block + 5), ("b", 0..2 * block - 5)]);
+        assert_eq!(model.parts(&(9..12).collect()), parts);
     }
 }

@@ -98,8 +98,8 @@ impl<P: Fn() -> io::Result<()> + Send + Sync> Disk for Watched<P> {
         self.note((self.pace)().and_then(|()| self.disk.read(file, range)))
     }
 
-    fn evict(&self, file: &Path) {
-        self.disk.evict(file);
+    fn evict_part(&self, file: &Path, range: Range<u64>) {
+        self.disk.evict_part(file, range);
     }
 
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {

@@ -7,7 +7,7 @@ use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{
-    Goals, Installed, Pause, ReadErrors, Search,
+    Goals, Installed, Pause, ReadErrors, SUSPICIOUS_TRIES, Search,
     relay_set::RelaySet,
     timers,
     upgrade::{UpgradePath, oldest_base},
@@ -39,6 +39,8 @@ pub(crate) struct Builder {
     /// Whether the builder has timed out since a chunk of an awaited delta last arrived.
     starving: bool,
     retry_at: Time,
+    /// Only repairs are built until the detector has been given a model.
+    pub awaits_a_load: bool,
     read_errors: ReadErrors,
 }
 
@@ -106,6 +108,12 @@ impl Builder {
             resumed: (resumed, now + starved_after + timers::RESUME_GRACE),
             ..Self::default()
         }
+    }
+
+    /// `short` runs of the daemon in a row ended early before this one. A build may be what ends them, so the model comes
+    /// first. But so may the model, whose successor must then be built, and so the two take turns.
+    pub fn resume_starts(&mut self, short: u32) {
+        self.awaits_a_load = short.checked_sub(SUSPICIOUS_TRIES.into()).is_some_and(|more| more % 2 == 0);
     }
 
     pub fn is_starving(&self) -> bool {
@@ -338,7 +346,8 @@ impl Builder {
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.base.is_some() || base.is_none()));
         let free = self.building.is_none() && now >= self.retry_at && !installed.is_clearing();
-        if free && !futile && installed.begin(release) {
+        let must_wait = self.awaits_a_load && !installed.is_damaged(release);
+        if free && !futile && !must_wait && installed.begin(release) {
             self.building = Some((release.clone(), base.cloned()));
         }
     }

@@ -148,6 +148,7 @@ impl Track {
             asking_since: None,
             has_move_due: false,
         };
+        track.builder.resume_starts(if at_shore || only_relays { 0 } else { contents.short_starts });
         if contents.is_unsettled {
             track.suspect(now, ledger);
         }

@@ -105,6 +105,8 @@ impl Track {
             activator.poll(cx.now, out, ledger, installed, Outlook { next, in_doubt, claims, is_behind });
             goals
         };
+        builder.awaits_a_load &=
+            !activator.has_ended_a_change() && installed.last_known_good(ledger).is_some();
         let mut plan = builder.plan(out, installed, &inputs, goals);
         search.review(cx, interfaces, ledger, &plan, installed, |release| {
             is_at_hand(release, ledger, installed, table)
@@ -122,7 +124,10 @@ impl Track {
     pub fn scrub(&mut self, shared: &mut Shared) {
         let Shared { cx, interfaces, out, table, .. } = shared;
         let busy = interfaces.iter().any(|it| it.symbols_within(cx, timers::SCRUB_YIELD));
-        self.scrubber.poll(cx.now, out, &self.installed, table, self.activator.running(), busy);
+        // A load needs the whole disk, and the cache as its verification has left that. A `check` may take minutes.
+        if !self.activator.is_loading() {
+            self.scrubber.poll(cx.now, out, &self.installed, table, self.activator.running(), busy);
+        }
         self.parities.iter_mut().for_each(|it| it.poll(cx.now, out, &self.installed));
     }
 

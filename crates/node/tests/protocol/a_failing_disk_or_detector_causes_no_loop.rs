@@ -191,3 +191,25 @@ fn a_detector_that_dies_during_a_check_is_reloaded_but_that_ends_the_check_only_
     assert_eq!(said, None);
     assert_eq!(calls, [(Hook::Check, 2), (Hook::Activate, 1), (Hook::Check, 2), (Hook::Activate, 2)]);
 }
+
+#[test]
+fn a_build_that_keeps_ending_the_daemon_leaves_the_boat_its_model() {
+    let mut boat = crate::aboard::Aboard::on(2);
+    boat.deliver(3);
+    let mut bench = boat.bench;
+    for _ in 0..6 {
+        bench = bench.restart_alone();
+        // The daemon saves its count of starts, and dies as a build begins.
+        for _ in 0..40 {
+            bench.work(&Vec::from_iter(Lane::ALL.into_iter().filter(|&lane| lane != Lane::Builds)));
+            if bench.call.is_some() {
+                return assert_eq!(bench.call.map(|it| (it.hook, it.version.0)), Some((Hook::Activate, 2)));
+            }
+            if bench.is_waiting_to_build() {
+                break;
+            }
+            bench.wait(1.0);
+        }
+    }
+    panic!("the detector was never given a model");
+}

@@ -103,6 +103,11 @@ impl Activator {
         self.change.as_ref().is_some_and(|change| matches!(change.step, Step::Activate { .. } | Step::Mark))
     }
 
+    /// Whether this run of the daemon has given the detector a version, with whatever answer.
+    pub fn has_ended_a_change(&self) -> bool {
+        self.chosen.is_some()
+    }
+
     /// Whether this run of the daemon has begun to give the detector a version.
     pub fn has_begun(&self) -> bool {
         self.chosen.is_some() || self.change.is_some()

@@ -311,6 +311,10 @@ impl Bench {
         next.is_some()
     }
 
+    pub fn is_waiting_to_build(&self) -> bool {
+        self.waiting.iter().any(|job| matches!(job, Job::Build { .. }))
+    }
+
     /// Fails every job that is waiting to change `current`, as a read-only disk would.
     pub fn fail_swaps(&mut self) {
         let refused = || Err(JobError::Disk(std::io::ErrorKind::ReadOnlyFilesystem.into()));
