@@ -197,11 +197,11 @@ impl Activator {
         change.forward && (is_in_the_way || !installed.may_move_to(ledger, &change.release, self.boat))
     }
 
-    /// Whether an order keeps the boat from moving forward to this version. A hold lets it return to the version that
+    /// Whether a pause or a hold keeps the boat from moving forward to this version. A hold lets it return to the version that
     /// it is held on, and to one that it has fallen past in a revert.
     fn is_barred(&self, now: Time, installed: &Installed, release: &Release) -> bool {
         let is_owed = installed.has_loaded(release) && (self.owes_a_try || self.stop().is_some());
-        self.is_held_from(now, installed, release) && !is_owed
+        installed.paused.contains(release) || self.is_held_from(now, installed, release) && !is_owed
     }
 
     pub fn add_to_detector(&mut self, release: &Release) {
