@@ -111,6 +111,9 @@ pub enum Message {
     AirOrder(PassedOrder),
     /// The latest signed [`PauseOrder`](driftnet_release::PauseOrder) that I hold for one release.
     Pause(Bytes),
+    /// The newest version that I am checking, loading or running, where that may soon change or just has: on the default
+    /// track, and on others.
+    InHand(Option<Version>, Vec<(TrackName, Version)>),
 }
 
 impl<M: Protocol> From<M> for Message {

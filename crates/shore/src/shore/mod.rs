@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `mod` | A call of the driver's, or a notice from the node. |
 //! | `ordering` | An order or a bundle from the operator. |
+//! | `urgent` | A rollback or a revocation that cannot be obeyed at once. |
+//! | `gate` | A stage, just before it enters the log. |
 //! | `steps` | The time: shore judges the fleet, and takes the steps that are due. |
 //! | `pausing` | A pause that the log or the fleet has, and the other lacks. |
 //! | `recovering` | A start, a checkpoint, or the second place's answer. |
@@ -11,11 +13,13 @@
 //! | `writing` | Any decision, which goes into the log. |
 //! | `view` | A question from the operator. |
 
+mod gate;
 mod ordering;
 mod pausing;
 mod peers;
 mod recovering;
 mod steps;
+mod urgent;
 mod view;
 mod writing;
 
@@ -23,8 +27,8 @@ use std::collections::BTreeSet;
 
 use driftnet_base::Time;
 use driftnet_history::{Filed, Filing};
-use driftnet_node::{Node, Notice, Output, Settings};
-use driftnet_release::{BoatId, Report, Signature, Stage, TrackName};
+use driftnet_node::{Node, Notice, Output, Settings, Unconfirmed};
+use driftnet_release::{BoatId, LastWords, Report, Signature, Stage, TrackName};
 use driftnet_store::{Contents, Place};
 
 use crate::{
@@ -140,8 +144,13 @@ impl Shore {
     pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
         self.listen();
         let mut output = self.cx.out.pop()?;
-        if let Output::Submitted { ticket, .. } = &mut output {
+        if let Output::Submitted { ticket, result } = &mut output {
             *ticket = self.desk.close(*ticket);
+            if let (Some(rollback), Err(Unconfirmed::Refused(why))) =
+                (self.desk.close_rollback(*ticket), result)
+            {
+                self.tell_of_refused_rollback(rollback, why);
+            }
         }
         Some(output)
     }
@@ -248,9 +257,12 @@ impl Shore {
         }
     }
 
-    /// Word of a split, the receipt of a pause, and the pieces of a boat's log and of its journal, travel as reports too.
+    /// Word of a split or of a lost boat, the receipt of a pause, and the pieces of a log or a journal, travel as reports too.
     fn handle_report(&mut self, bytes: &[u8]) {
         let cx = &self.cx;
+        if let Ok(words) = LastWords::verify(bytes, &cx.credentials.roster, cx.trust()) {
+            return self.tracks[words.track].reports.enter_last_words(words);
+        }
         let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
             self.fleet_troubles.note_stranger(cx, bytes);
             self.fleet_troubles.note_split(cx, bytes);

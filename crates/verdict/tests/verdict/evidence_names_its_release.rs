@@ -90,7 +90,10 @@ fn so_do_their_crashes_as_they_load_it() {
     voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
     for _ in 0..8 {
         assert!(!voyage.recalls(2, 30, well));
-        CANARIES.iter().for_each(|&boat| voyage.crash(boat));
+        for &boat in CANARIES {
+            voyage.try_out(boat, 3);
+            voyage.crash(boat);
+        }
     }
     voyage.roll_back(3);
     assert!(!voyage.recalls(2, 300, well));
@@ -121,16 +124,15 @@ fn a_newer_release_on_other_boats_ends_no_evidence_of_silence() {
     assert!(voyage.recalls(2, 60, well) && !voyage.is_sick(3));
 }
 
-/// A known limit: a report names the boats that have gone silent, but not since which release.
 #[test]
-#[should_panic(expected = "the silence was forgotten")]
 fn nor_does_one_on_the_same_boats() {
     let mut voyage = Voyage::new(16);
+    voyage.has_last_words = true;
     voyage.pin(2, CANARIES);
-    cut_off_the_canaries(&mut voyage);
+    CANARIES.iter().for_each(|&boat| voyage.die_loading(boat, 2));
     voyage.sail(90, well);
     voyage.pin(3, CANARIES);
-    assert!(voyage.recalls(2, 600, well), "the silence was forgotten");
+    assert!(voyage.recalls(2, 600, well) && !voyage.is_sick(3), "the silence was forgotten");
 }
 
 #[test]
@@ -243,4 +245,23 @@ fn a_release_that_begins_to_give_a_score_is_judged_by_its_other_metrics() {
         voyage.sail_with(300, health);
         assert_eq!(voyage.verdict(2) == Verdict::Promote, passes, "{:?}", voyage.verdict(2));
     }
+}
+
+#[test]
+fn a_revert_before_the_first_sample_costs_no_control_its_baseline() {
+    let mut voyage = Voyage::new(6);
+    voyage.stage_all(2);
+    voyage.sail(10, well);
+    voyage.stage(3, 3, &[], Style::ByHand);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+    voyage.sail(10, well);
+    voyage.roll_back(2);
+    voyage.sail(0, well);
+    for boat in &mut voyage.boats {
+        boat.version = 1;
+        boat.logbook.note_load(time(voyage.now), 1);
+    }
+    voyage.sail(130, well);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = true);
+    assert!(voyage.recalls(3, 200, |boat| if boat.version == 3 { 0.5 } else { WELL }));
 }

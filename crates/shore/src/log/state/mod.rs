@@ -11,6 +11,7 @@ mod exposure;
 mod instructions;
 mod own_stages;
 mod pauses;
+mod refused_rollbacks;
 mod releases;
 mod settings;
 mod steering;
