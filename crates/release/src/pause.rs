@@ -7,7 +7,7 @@ use driftnet_verdict::Clock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, ListKey, ReleaseId, Roster, Secret, Stage, TrackName, Trust, Verified, VerifyError, role,
+    BoatId, Epoch, ListKey, ReleaseId, Roster, Secret, Stage, TrackName, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
     warrant,
 };
@@ -82,6 +82,10 @@ impl PauseOrder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PauseReceipt {
     pub boat: BoatId,
+    /// The receipt holds only for this run of the daemon, since the next may be on another computer or an older program.
+    pub boot: u16,
+    /// It also ends with a rotation, which may void the pause.
+    pub epoch: Epoch,
     pub release: ReleaseId,
     pub number: u32,
 }

@@ -1,19 +1,17 @@
 //! How the operator's pause of a rollout gets to the boats, and who has confirmed it.
 //!
-//! The entry of a `pause` or a `resume` carries a numbered [`PauseOrder`]. The shore in charge signs what its log says,
-//! whenever its own node lacks that: after the order, a start or a rotation. That node spreads it as any station does, and
+//! The entry of a `pause` or a `resume` carries a numbered [`PauseOrder`]. Every shore that can sign does so for its log,
+//! whenever its own node lacks the order: after the order, a start or a rotation. That node spreads it as any station does, and
 //! so also hears of any later order that the fleet has and the log has lost.
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{
-    BitSet, BoatId, PauseOrder, PauseReceipt, Release, ReleaseId, Report, Stops, Version,
-};
+use driftnet_release::{BoatId, PauseOrder, PauseReceipt, Release, ReleaseId, Report, Stops, Version};
 
 use crate::{
     context::{Context, TrackFacts},
     instructions::{date_of_an_order, is_credible},
-    log::AuditAction,
+    log::{AuditAction, LoggedPause},
     view::PauseView,
 };
 
@@ -29,14 +27,22 @@ pub(crate) fn order_for(track: TrackFacts, version: Version, action: &AuditActio
         _ => return None,
     };
     let release = track.ledger.live_release(version).ok()?;
-    let known = track.state.steering.pauses.of(version).into_iter().chain(at_sea(track, release));
-    let last = known.map(|it| it.number).max().unwrap_or(0);
+    let own = track.state.steering.pauses.of(version).map(|it| it.number);
+    let last = own.max(at_sea(track, release).map(|it| it.number)).unwrap_or(0);
     let number = last.saturating_add(1).max(date_of_an_order(track.cx));
     Some(PauseOrder { track: track.name, release: release.id(), number, stops })
 }
 
 fn logged(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
-    track.state.steering.pauses.of(release.version).filter(|it| it.release == release.id())
+    let steering = &track.state.steering;
+    let LoggedPause { release: named, number, stops } = steering.pauses.of(release.version)?;
+    let applies = match named {
+        Some(named) => named == release.id(),
+        // An old log is full of pauses that have ended, and that no boat ever heard of.
+        None if stops == Stops::Nobody => track.cx.node.pause_of(release).is_some(),
+        None => steering.is_paused(release.version),
+    };
+    applies.then_some(PauseOrder { track: track.name, release: release.id(), number, stops })
 }
 
 /// A thief's number must not use up all those above it, since the log outlasts the rotation that voids his order.
@@ -73,30 +79,28 @@ pub(crate) fn is_in_force(track: TrackFacts, version: Version) -> bool {
     track.ledger.release(version).is_some_and(|release| in_force(track, release).is_some())
 }
 
-/// The boats that have confirmed each release's latest pause since shore's start.
+/// Each boat's last receipt for each pause that shore holds.
 #[derive(Default)]
-pub(crate) struct Receipts(BTreeMap<ReleaseId, (u32, BitSet)>);
+pub(crate) struct Receipts(BTreeMap<ReleaseId, BTreeMap<BoatId, PauseReceipt>>);
 
 impl Receipts {
     pub fn hear(&mut self, cx: &Context, bytes: &[u8]) {
         let Ok(receipt) = PauseReceipt::verify(bytes, &cx.credentials.roster, cx.trust()) else { return };
-        let is_held = |release: ReleaseId, number: u32| {
-            cx.node.pauses_to_pass_on().any(|(it, _)| (it.release, it.number) == (release, number))
-        };
-        self.0.retain(|&release, (number, _)| is_held(release, *number));
-        if is_held(receipt.release, receipt.number) {
-            self.0
-                .entry(receipt.release)
-                .or_insert((receipt.number, BitSet::default()))
-                .1
-                .insert(receipt.boat.0);
+        let held = || cx.node.pauses_to_pass_on().map(|(it, _)| it);
+        self.0.retain(|&release, _| held().any(|it| it.release == release && it.is_a_pause()));
+        if held().any(|it| is_for(&receipt, &it, cx)) {
+            self.0.entry(receipt.release).or_default().insert(receipt.boat, *receipt);
         }
     }
 
     /// A boat with a clone confirms nothing, since the other may lack the order.
     fn has(&self, track: TrackFacts, order: &PauseOrder, boat: BoatId) -> bool {
-        let confirmed = self.0.get(&order.release).filter(|(number, _)| *number == order.number);
-        confirmed.is_some_and(|(_, boats)| boats.contains(boat.0)) && !track.is_cloned(boat)
+        let is_current = |receipt: &PauseReceipt| {
+            is_for(receipt, order, track.cx)
+                && track.reports.report(boat).is_none_or(|report| report.boot == receipt.boot)
+        };
+        self.0.get(&order.release).and_then(|it| it.get(&boat)).is_some_and(is_current)
+            && !track.is_cloned(boat)
     }
 
     /// The pauses of the releases that some staged boat has yet to run, newest first.
@@ -129,4 +133,8 @@ impl Receipts {
         }
         is_of_note.then_some(view)
     }
+}
+
+fn is_for(receipt: &PauseReceipt, order: &PauseOrder, cx: &Context) -> bool {
+    (receipt.epoch, receipt.release, receipt.number) == (cx.trust().epoch(), order.release, order.number)
 }

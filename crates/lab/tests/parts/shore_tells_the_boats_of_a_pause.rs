@@ -37,7 +37,8 @@ fn status_names_the_staged_boats_that_have_not_confirmed_and_those_that_cannot()
         it.state.running = Some(if it.boat.0 > canaries[3] { NEW } else { Version::FACTORY });
     });
     for (boat, signer, number) in [(1, 1, number), (2, 2, number - 1), (3, 1, number)] {
-        let receipt = PauseReceipt { boat: BoatId(canaries[boat]), release, number };
+        let receipt =
+            PauseReceipt { boat: BoatId(canaries[boat]), boot: 0, epoch: Epoch::FIRST, release, number };
         shore.deliver(receipt.sign(&key(canaries[signer]), &FLEET.trust));
     }
     let named = |places: &[usize]| Vec::from_iter(places.iter().map(|&at| format!("boat{}", canaries[at])));
@@ -45,6 +46,19 @@ fn status_names_the_staged_boats_that_have_not_confirmed_and_those_that_cannot()
     assert_eq!([unable, confirmed, unconfirmed], [named(&[0]), named(&[1]), named(&[2, 3])]);
     assert_eq!(give(&mut shore, Order::Resume(NEW)).unwrap().stops, Stops::Nobody);
     assert_eq!(shore.view().pauses, []);
+}
+
+#[test]
+fn a_receipt_holds_only_for_its_boot_and_its_keys() {
+    let (mut shore, canaries) = rolling_out();
+    let PauseOrder { release, number, .. } = give(&mut shore, Order::Pause(NEW)).unwrap();
+    shore.hear(canaries.clone(), |it| it.state.running = Some(Version::FACTORY));
+    let later = Epoch(Epoch::FIRST.0 + 1);
+    for (&boat, (boot, epoch)) in canaries.iter().zip([(0, Epoch::FIRST), (1, Epoch::FIRST), (0, later)]) {
+        let receipt = PauseReceipt { boat: BoatId(boat), boot, epoch, release, number };
+        shore.deliver(receipt.sign(&key(boat), &FLEET.trust));
+    }
+    assert_eq!(shore.view().pauses[0].confirmed, [format!("boat{}", canaries[0])]);
 }
 
 #[test]

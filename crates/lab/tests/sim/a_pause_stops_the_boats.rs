@@ -135,3 +135,19 @@ fn a_newer_version_passes_a_paused_one() {
     let run = play(RADIOS[0], &paused_by_day("[100]", &newer), "running = 3");
     assert!(switches(&run, 2).is_empty());
 }
+
+#[test]
+fn a_boat_that_was_away_hears_the_pause_of_a_version_that_is_no_longer_the_newest() {
+    let newer = [
+        at(PAUSE - 10, "cut", "boats = 'boat12'"),
+        at(PAUSE + 20, "publish", "version = 3\ndelta = '1MB'"),
+        at(PAUSE + 60, "rollout", "version = 3\nstages = [100]\nhold_back = { percent = 0, for = '1h' }"),
+        at(PAUSE + 80, "pause-rollout", "version = 3"),
+        at(DUSK + 1, "may-switch", "boats = 'boat12'\nreply = 'no'"),
+        at(1200, "heal", ""),
+        at(1500, "may-switch", "boats = 'boat12'\nreply = 'yes'"),
+        at(RESUME, "resume-rollout", "version = 3"),
+    ];
+    let run = play(RADIOS[0], &paused_by_day("[100]", &newer), "running = 3");
+    assert!(switches(&run, 2).is_empty());
+}

@@ -37,6 +37,8 @@ pub(crate) struct Installed {
     tried: BTreeMap<ReleaseId, u8>,
     /// The versions that have loaded here, and whose places among the fallbacks newer ones took.
     displaced: BTreeSet<ReleaseId>,
+    /// The versions that had loaded before the data folder was replaced, built or not.
+    recalled: BTreeSet<ReleaseId>,
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
     /// The versions whose rollback the boat may have forgotten. They count as set aside, until a station could have told it.
@@ -250,6 +252,10 @@ impl Installed {
         self.built.get(&key(release)).is_some_and(|built| built.loaded)
     }
 
+    pub fn has_ever_loaded(&self, release: &Release) -> bool {
+        self.has_loaded(release) || self.recalled.contains(&release.id())
+    }
+
     /// The versions that have loaded here, besides the factory's, each with the mark that a start should find.
     pub fn loaded(&self) -> BTreeMap<ReleaseId, Mark> {
         let mark = |built: &Built| match built.passed_over {
@@ -264,6 +270,7 @@ impl Installed {
     /// Takes versions that had loaded before the data folder was replaced. The boat may have started on an older one since,
     /// so it counts as having fallen past them.
     pub fn recall_loaded(&mut self, out: &mut Outputs, loaded: &BTreeMap<ReleaseId, Mark>) {
+        self.recalled.extend(loaded.keys());
         let unknown = self.built.values().filter(|built| !built.loaded && !self.did_not_load(&built.release));
         let recalled =
             unknown.filter_map(|built| Some((built.release.clone(), *loaded.get(&built.release.id())?)));

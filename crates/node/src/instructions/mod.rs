@@ -24,7 +24,7 @@ pub(crate) use self::{
     boats_hold::BoatsHold,
     hold::ShoreHold,
     log::LogSender,
-    pauses::{Pauses, is_topical, release_of},
+    pauses::{Pauses, release_of},
     receipts::Receipts,
     telling::Telling,
 };

@@ -119,11 +119,3 @@ pub(crate) fn release_of<'a>(order: &PauseOrder, ledgers: &'a Ledgers) -> Option
     let ledger = ledgers.of(order.track).ok()?;
     Some((ledger, ledger.releases().into_iter().find(|it| it.id() == order.release)?))
 }
-
-/// Whether boats may still be bound for the order's release: it is live, and no newer one is staged for them all.
-pub(crate) fn is_topical(order: &PauseOrder, ledgers: &Ledgers) -> bool {
-    release_of(order, ledgers).is_some_and(|(ledger, release)| {
-        let mut newer = ledger.live().take_while(|it| it.version > release.version);
-        !ledger.is_rolled_back(release) && !newer.any(|it| ledger.is_staged_for_all(it))
-    })
-}

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use driftnet_base::{Time, backoff};
-use driftnet_release::{PauseOrder, ReleaseId};
+use driftnet_release::{Epoch, PauseOrder, ReleaseId};
 
 use crate::{timers, wire::Priority};
 
 #[derive(Default)]
-pub(crate) struct Receipts(BTreeMap<ReleaseId, Sent>);
+pub(crate) struct Receipts(BTreeMap<(Epoch, ReleaseId), Sent>);
 
 #[derive(Default)]
 struct Sent {
@@ -24,12 +24,15 @@ impl Receipts {
     pub fn take_due(
         &mut self,
         now: Time,
+        epoch: Epoch,
         obeyed: &[PauseOrder],
         prompts: u32,
     ) -> Vec<(PauseOrder, Priority)> {
-        self.0.retain(|&id, sent| obeyed.iter().any(|it| (it.release, it.number) == (id, sent.number)));
+        self.0.retain(|&key, sent| {
+            obeyed.iter().any(|it| ((epoch, it.release), it.number) == (key, sent.number))
+        });
         let if_due = |&order: &PauseOrder| {
-            let sent = self.0.entry(order.release).or_default();
+            let sent = self.0.entry((epoch, order.release)).or_default();
             let repeats = if prompts == sent.prompts { sent.times.saturating_sub(1) } else { 0 };
             let wait = backoff(timers::MIN_RECEIPT_RETRY, repeats, timers::MAX_RECEIPT_RETRY);
             (sent.times == 0 || now - sent.last_at >= wait).then(|| {

@@ -12,17 +12,19 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::{
     air::{Class, Interfaces, Turns},
-    instructions::{Heard, Pauses, Receipts, Telling, is_topical, release_of},
+    instructions::{Heard, Pauses, Receipts, Telling, release_of},
     output::Event,
     sync::Burst,
     timers,
     wire::{self, Envelope, Message, Priority},
 };
 
-/// A pause or a resume that a station holds, for a release that boats may still be bound for.
+/// A pause or a resume that a station holds, for a live release.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PauseStatus {
     pub version: Version,
+    /// False for a resume.
+    pub is_a_pause: bool,
     /// Whether it keeps this boat from the version.
     pub stops_this_boat: bool,
     /// False on a boat whose disk does not have it yet.
@@ -49,7 +51,7 @@ struct Voice {
     /// By the place of each radio.
     tellings: Vec<Telling>,
     turns: Turns,
-    /// Whether the order is a pause that boats still need to know of.
+    /// Whether the order is a pause of a live release. A newer release does not end that, since a boat may give it up.
     binds: bool,
 }
 
@@ -141,7 +143,7 @@ impl Node {
         let Self { cx, interfaces, ledgers, pauses, .. } = self;
         let (order, heard) = pauses.held.hear(cx.now, ledgers, signed)?;
         if matches!(heard, Heard::NewOrder | Heard::NewEdition) {
-            let binds = order.is_a_pause() && is_topical(&order, ledgers);
+            let binds = order.is_a_pause() && release_of(&order, ledgers).is_some();
             let mut voice =
                 Voice { tellings: interfaces.each(|_| Telling::default()), turns: Turns::default(), binds };
             let told_as = if is_news { Heard::NewOrder } else { Heard::NewEdition };
@@ -186,7 +188,7 @@ impl Node {
         held.review(cx.now, ledgers);
         voices.retain(|&release, voice| {
             let order = held.get(release).map(|(order, _)| order);
-            voice.binds = order.is_some_and(|it| it.is_a_pause() && is_topical(&it, ledgers));
+            voice.binds = order.is_some_and(|it| it.is_a_pause() && release_of(&it, ledgers).is_some());
             order.is_some()
         });
         let (orders, mut obeyed) = (Vec::from_iter(held.obeyed()), Vec::new());
@@ -202,23 +204,25 @@ impl Node {
         if self.pauses.obeyed.is_empty() || !self.has_saved_pauses() || !has_way() {
             return;
         }
-        let Self { cx, interfaces, router, ledgers, key, pauses, .. } = self;
-        let is_wanted = |it: &PauseOrder| is_topical(it, ledgers) && pauses.held.get(it.release).is_some();
+        let Self { cx, interfaces, router, ledgers, key, pauses, boot, .. } = self;
+        let (boot, epoch) = (*boot as u16, ledgers.trust().epoch());
+        let is_wanted = |it: &PauseOrder| pauses.held.get(it.release).is_some();
         let wanted = Vec::from_iter(pauses.obeyed.iter().copied().filter(is_wanted));
         for (PauseOrder { release, number, .. }, priority) in
-            pauses.receipts.take_due(cx.now, &wanted, router.prompts())
+            pauses.receipts.take_due(cx.now, epoch, &wanted, router.prompts())
         {
-            let report = PauseReceipt { boat: cx.id, release, number }.sign(key, ledgers.trust());
+            let report =
+                PauseReceipt { boat: cx.id, boot, epoch, release, number }.sign(key, ledgers.trust());
             router.relay.post(cx, interfaces.homeward(), Envelope { priority, report });
         }
     }
 
     pub(super) fn describe_pauses(&self, track: TrackName) -> Vec<PauseStatus> {
-        let shown =
-            self.pauses.held.iter().filter(|(it, _)| it.track == track && is_topical(it, &self.ledgers));
+        let shown = self.pauses.held.iter().filter(|(it, _)| it.track == track);
         let describe = |(order, signed): (PauseOrder, &Bytes)| {
             Some(PauseStatus {
                 version: release_of(&order, &self.ledgers)?.1.version,
+                is_a_pause: order.is_a_pause(),
                 stops_this_boat: self.pauses.obeyed.contains(&order),
                 is_saved: self.has_saved_pauses(),
                 signed: hex::encode(signed),

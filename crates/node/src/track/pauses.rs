@@ -3,6 +3,7 @@
 use driftnet_release::PauseOrder;
 
 use super::{Shared, Track};
+use crate::install::Has;
 
 impl Track {
     /// Takes the station's orders for all tracks. Returns those that keep this boat from a release which it is staged for,
@@ -15,7 +16,7 @@ impl Track {
             return Vec::new();
         }
         // Any model that a stage allows is better than none.
-        let has_a_model = activator.stop().is_none() && !activator.keeps_refusing();
+        let has_a_model = activator.stop().is_none() && activator.has(cx.now) != Has::Nothing;
         let Some(own) = installed.last_known_good(ledger).filter(|_| has_a_model).map(|it| it.version) else {
             return Vec::new();
         };
@@ -23,7 +24,8 @@ impl Track {
         for release in ledger.live().take_while(|it| it.version > own) {
             let stops =
                 |it: &&PauseOrder| it.release == release.id() && it.stops(cx.id, ledger.stages(release));
-            let Some(&order) = orders.iter().find(stops).filter(|_| !installed.has_loaded(release)) else {
+            let Some(&order) = orders.iter().find(stops).filter(|_| !installed.has_ever_loaded(release))
+            else {
                 continue;
             };
             installed.paused.push(release.clone());

@@ -180,7 +180,14 @@ fn every_kind_of_signed_statement() {
         ("pause", pause.sign(&fleet.rollout_key, &fleet.trust)),
         (
             "pause_receipt",
-            PauseReceipt { boat: BoatId(1), release: pause.release, number: 300 }.sign(&auk, &fleet.trust),
+            PauseReceipt {
+                boat: BoatId(1),
+                boot: 7,
+                epoch: Epoch::FIRST,
+                release: pause.release,
+                number: 300,
+            }
+            .sign(&auk, &fleet.trust),
         ),
     ];
 

@@ -20,7 +20,7 @@ use driftnet_node::Ticket;
 use driftnet_release::{Record, Verified};
 
 pub(crate) use self::state::{
-    Clones, Counted, Exposures, OwnOrder, OwnStage, Parting, Runners, StandingHold,
+    Clones, Counted, Exposures, LoggedPause, OwnOrder, OwnStage, Parting, Runners, StandingHold,
 };
 pub use self::{
     entry::{AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack, OrderedAir},

@@ -7,11 +7,9 @@ use crate::{
 };
 
 impl Shore {
-    /// A pause waits for no proof, and for nothing else that is being saved.
+    /// A pause waits for no proof, and for nothing else that is being saved. Nor does it wait for the shore in charge,
+    /// whose program may know no pauses. An order from a log that is behind does nothing, since its number is lower.
     pub(super) fn sign_pauses(&mut self) {
-        if !self.is_in_charge() {
-            return;
-        }
         let due = Vec::from_iter(self.tracks.facts(&self.cx).into_iter().flat_map(pauses::to_sign));
         for order in due {
             let Some(key) = self.signing.list_key(&self.cx) else { return };

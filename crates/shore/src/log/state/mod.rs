@@ -36,6 +36,7 @@ pub(crate) use self::exposure::{Exposures, Parting, Runners};
 pub(crate) use self::instructions::{Counted, StandingHold};
 pub(crate) use self::own_orders::{OwnOrder, OwnOrders};
 pub(crate) use self::own_stages::{OwnStage, OwnStages};
+pub(crate) use self::pauses::LoggedPause;
 use self::{
     approvals::Approvals, branches::Branches, doubts::Doubts, instructions::Instructions, releases::Releases,
     snapshots::Coverage, steering::Steering, tokens::Tokens,

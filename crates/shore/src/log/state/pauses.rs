@@ -5,38 +5,58 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{PauseOrder, Stops, Version};
+use driftnet_release::{PauseOrder, ReleaseId, Stops, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{AuditAction, Author, Entry};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Pauses(BTreeMap<Version, PauseOrder>);
+pub(crate) struct Pauses(BTreeMap<Version, LoggedPause>);
+
+/// What the log has of a [`PauseOrder`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LoggedPause {
+    /// `None` if the entries name only the version.
+    pub release: Option<ReleaseId>,
+    pub number: u32,
+    pub stops: Stops,
+}
+
+impl LoggedPause {
+    pub fn rank(&self) -> (u32, Stops) {
+        (self.number, self.stops)
+    }
+}
 
 impl Pauses {
     pub(super) fn apply(&mut self, entry: &Entry) {
-        if let Some(order) = &entry.basis.pause {
-            self.take(entry.version, **order);
-        }
-        match (&entry.action, entry.basis.own_stage.as_deref()) {
-            (AuditAction::Staged { by: Author::Operator, .. }, Some(stage)) if !stage.is_repeat => {
-                let paused =
-                    self.0.get(&entry.version).filter(|it| it.is_a_pause() && it.release == stage.release);
-                if let Some(&order) = paused {
-                    self.take(
-                        entry.version,
-                        PauseOrder { stops: Stops::AllButStagedBy(stage.signed_at), ..order },
-                    );
-                }
+        let (version, last) = (entry.version, self.of(entry.version));
+        let pause = last.filter(|it| it.stops != Stops::Nobody);
+        // An entry that a shore on 0.4.0 wrote has no number, and every shore gives it the same one.
+        let next = |stops| LoggedPause {
+            release: last.and_then(|it| it.release),
+            number: last.map_or(0, |it| it.number).saturating_add(1),
+            stops,
+        };
+        let order = match (entry.basis.pause.as_deref(), &entry.action, entry.basis.own_stage.as_deref()) {
+            (Some(&PauseOrder { release, number, stops, .. }), ..) => {
+                Some(LoggedPause { release: Some(release), number, stops })
             }
-            (AuditAction::RolledBack { .. } | AuditAction::Withdrawn { .. }, _) => {
-                _ = self.0.remove(&entry.version)
+            (_, AuditAction::Paused, _) => entry.who.is_some().then(|| next(Stops::All)),
+            (_, AuditAction::Resumed, _) => pause.map(|_| next(Stops::Nobody)),
+            (_, AuditAction::Staged { by: Author::Operator, .. }, Some(stage)) if !stage.is_repeat => pause
+                .filter(|it| it.release.is_none_or(|release| release == stage.release))
+                .map(|it| LoggedPause { stops: Stops::AllButStagedBy(stage.signed_at), ..it }),
+            (_, AuditAction::RolledBack { .. } | AuditAction::Withdrawn { .. }, _) => {
+                self.0.remove(&version);
+                None
             }
-            _ => {}
-        }
+            _ => None,
+        };
+        order.into_iter().for_each(|order| self.take(version, order));
     }
 
-    fn take(&mut self, version: Version, order: PauseOrder) {
+    fn take(&mut self, version: Version, order: LoggedPause) {
         let own = self.0.entry(version).or_insert(order);
         if order.rank() > own.rank() {
             *own = order;
@@ -47,11 +67,42 @@ impl Pauses {
         other.0.iter().for_each(|(&version, &order)| self.take(version, order));
     }
 
-    pub fn of(&self, version: Version) -> Option<PauseOrder> {
+    pub fn of(&self, version: Version) -> Option<LoggedPause> {
         self.0.get(&version).copied()
     }
 
     pub(super) fn is_unused(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_release::{Hash, TrackName};
+
+    use super::*;
+
+    const TWO: Version = Version(2);
+
+    fn by(who: Option<&str>, action: AuditAction) -> Entry {
+        Entry { who: who.map(String::from), ..Entry::new(0, TWO, action) }
+    }
+
+    fn rank_after(entries: &[Entry]) -> Option<(u32, Stops)> {
+        let mut pauses = Pauses::default();
+        entries.iter().for_each(|entry| pauses.apply(entry));
+        pauses.of(TWO).map(|it| it.rank())
+    }
+
+    #[test]
+    fn an_operators_entry_with_no_number_follows_the_last_order() {
+        let [pause, resume] = [AuditAction::Paused, AuditAction::Resumed].map(|it| by(Some("ops"), it));
+        let mut numbered = pause.clone();
+        let (track, release) = (TrackName::DEFAULT, ReleaseId(Hash([2; 32])));
+        numbered.basis.pause = Some(Box::new(PauseOrder { track, release, number: 70, stops: Stops::All }));
+        assert_eq!(rank_after(&[numbered.clone(), resume.clone()]), Some((71, Stops::Nobody)));
+        assert_eq!(rank_after(&[numbered, resume.clone(), pause.clone()]), Some((72, Stops::All)));
+        assert_eq!(rank_after(&[resume, pause]), Some((1, Stops::All)));
+        assert_eq!(rank_after(&[by(None, AuditAction::Paused)]), None);
     }
 }
