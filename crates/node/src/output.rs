@@ -136,7 +136,7 @@ pub struct Ticket(pub(crate) u64);
 pub enum Notice {
     /// A boat's signed report has reached shore. It is not verified yet.
     Report(Bytes),
-    /// A report has come by the backhaul, and must not be passed on again.
+    /// A report has come by the backhaul, which passes it on itself.
     ForwardedReport(Bytes),
     /// The answer to [`Node::read_chunk`](crate::Node::read_chunk), with the bytes if they were sound.
     ChunkRead(ChunkRef, Option<Bytes>),

@@ -125,6 +125,10 @@ pub(crate) const HELLO_INTERVAL: Duration = seconds(1);
 pub const SILENCE_LIMIT: Duration = seconds(8);
 /// How often a station sends each peer its route adverts, while it takes part in a search for a model.
 pub(crate) const ADVERT_INTERVAL: Duration = seconds(4);
+/// In the long run, a shore passes on one report of a gateway's in this time. No radio brings a gateway more.
+pub(crate) const GATEWAY_REPORT_INTERVAL: Duration = millis(2);
+/// How much of that time a gateway can save up, since one that has been away hands over all that it has kept.
+pub(crate) const GATEWAY_REPORT_BURST: Duration = seconds(10);
 /// A peer that is asked for chunks, and sends no piece or record for this long, is not asked for as long again. A disk
 /// that fails to save a chunk gets the same pause.
 pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);

@@ -26,6 +26,7 @@ impl Backhaul {
     /// Call once the stations have their configs.
     pub fn new(scenario: &Scenario, operator: &Operator) -> Result<Self> {
         ensure!(scenario.backhaul.fades.is_none(), "only in `sim` can the backhaul fade; use `cut-backhaul`");
+        ensure!(scenario.backhaul.unlinked.is_empty(), "only in `sim` can two stations be unlinked");
         let (chart, wires) = (&scenario.chart, Wires::new(&scenario.backhaul));
         let etcd = chart.has_several_shores().then(|| Etcd::new(operator, &wires)).transpose()?;
         let shores = chart.shores().map(|shore| Ok((shore, ReservedPort::new()?))).collect::<Result<_>>()?;

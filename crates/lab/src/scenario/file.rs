@@ -51,6 +51,9 @@ impl Scenario {
             let is_boat = self.chart.find(name).is_some_and(|station| !self.chart.is_shore(station));
             ensure!(is_boat, "backhaul.gateways: no boat is named {name:?}");
         }
+        for name in self.backhaul.unlinked.iter().flatten() {
+            ensure!(self.chart.find(name).is_some(), "backhaul.unlinked: no station is named {name:?}");
+        }
         self.check_tracks()?;
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;

@@ -151,6 +151,8 @@ pub struct BackhaulSettings {
     /// The names of the boats that are on the backhaul too.
     pub gateways: Vec<String>,
     pub fades: Option<Fades>,
+    /// The names of pairs of stations that cannot connect to each other.
+    pub unlinked: Vec<[String; 2]>,
 }
 
 /// Every gateway's link works for one span and is dead for the other, in turn, throughout the run.
@@ -163,7 +165,13 @@ pub struct Fades {
 
 impl Default for BackhaulSettings {
     fn default() -> Self {
-        Self { rate: BitRate(20_000_000), latency: Span(50 * MILLISECOND), gateways: Vec::new(), fades: None }
+        Self {
+            rate: BitRate(20_000_000),
+            latency: Span(50 * MILLISECOND),
+            gateways: Vec::new(),
+            fades: None,
+            unlinked: Vec::new(),
+        }
     }
 }
 

@@ -89,6 +89,10 @@ impl Backhaul {
             |id| Endpoint { id, life: Life::Awake, run: 0, side: 0, sends_until: 0, receives_until: 0 };
         let pairs = stations.iter().flat_map(|&from| stations.iter().map(move |&to| (from, to)));
         let pairs = pairs.filter(|&(from, to)| from != to && (chart.is_shore(from) || chart.is_shore(to)));
+        let is_among = |pair: &[String; 2], station| pair.iter().any(|name| name == chart.name(station));
+        let unlinked = &scenario.backhaul.unlinked;
+        let pairs =
+            pairs.filter(|&(from, to)| !unlinked.iter().any(|it| is_among(it, from) && is_among(it, to)));
         let mut backhaul = Self {
             settings: scenario.backhaul.clone(),
             ports: stations.iter().map(|&station| (station, port(chart.id(station)))).collect(),

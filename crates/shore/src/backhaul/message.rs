@@ -11,6 +11,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::reports::Links;
 use crate::{countdowns::Counts, findings::Trouble};
 
 /// A rollback waits for the piece that is being sent.
@@ -88,6 +89,13 @@ pub(crate) enum Body {
     Pause(Bytes),
     /// The newest signed postscript that the sender holds. It is sent whenever that changes, and before the checkpoint.
     Postscript(Bytes),
+    /// Where the sender can send a report. It is sent whenever that changes.
+    Links(Links),
+    /// A report that came to the sender by the backhaul, with the shores that have been sent it.
+    PassedReport {
+        report: Bytes,
+        told: BTreeSet<BoatId>,
+    },
 }
 
 impl Body {
@@ -160,7 +168,7 @@ pub(crate) struct Standing {
     pub leads: bool,
     /// If the shore is in charge: the boot that its missing-report lists carry.
     pub boot: Option<u32>,
-    /// Whether the shore leaves the reports to one that it hears only by radio. The shores that follow it do so too.
+    /// Whether the shore leaves the judging to one that it is not connected to.
     pub stands_by: bool,
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     pub log_length: u64,

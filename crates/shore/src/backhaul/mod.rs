@@ -8,6 +8,7 @@ mod chunks;
 mod message;
 mod proof;
 mod records;
+mod reports;
 mod summaries;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,7 +22,13 @@ use driftnet_node::{
 use driftnet_release::{BoatId, Part};
 
 pub use self::message::{Message, Priority};
-use self::{chunks::Exchange, proof::Proof, records::Records, summaries::Summaries};
+use self::{
+    chunks::Exchange,
+    proof::Proof,
+    records::Records,
+    reports::{Allowance, Links},
+    summaries::Summaries,
+};
 pub(crate) use self::{
     message::{ArchiveMessage, Body, HistoryMessage, PIECE, Standing},
     records::{fingerprint, in_verifiable_order},
@@ -74,6 +81,10 @@ struct Peer {
     /// Only a gateway asks for one.
     proof: Option<Proof>,
     takes_reports: bool,
+    /// The links that the peer last told of, and those that it was last told of.
+    links: Option<Links>,
+    links_sent: Option<Links>,
+    allowance: Allowance,
     /// The last missing-report list that crossed the connection.
     missing_list: Bytes,
     /// The last checkpoint, postscript and roll call that the peer has been sent.
@@ -157,7 +168,8 @@ impl Backhaul {
 
     fn handle_message(&mut self, now: Time, node: &mut Node, from: BoatId, body: Body) -> bool {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
-        let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::WantFrom(..));
+        let needs_review =
+            !matches!(body, Body::Report(_) | Body::PassedReport { .. } | Body::Want(_) | Body::WantFrom(..));
         match body {
             Body::Hello(standing) => {
                 peer.hellos = peer.hellos.saturating_add(1);
@@ -179,7 +191,9 @@ impl Backhaul {
             Body::RollCall(heard) => node.hear_roll_call(&heard),
             Body::AirOrder(passed) => node.take_air_order(&passed),
             Body::Pause(signed) => node.take_pause(&signed),
-            Body::Report(bytes) => node.hear_report(bytes),
+            Body::Links(links) => peer.links = Some(links),
+            Body::Report(report) => self.handle_report(now, node, from, report, None),
+            Body::PassedReport { report, told } => self.handle_report(now, node, from, report, Some(told)),
             Body::MissingList(bytes) => {
                 node.flood_list(&bytes);
                 peer.missing_list = bytes;
@@ -212,12 +226,9 @@ impl Backhaul {
         needs_review
     }
 
-    pub fn handle_notice(&mut self, now: Time, notice: &Notice) {
+    pub fn handle_notice(&mut self, now: Time, own: BoatId, notice: &Notice) {
         match notice {
-            Notice::Report(bytes) => {
-                let shores = self.peers.iter().filter(|(_, peer)| peer.takes_reports);
-                shores.for_each(|(&shore, _)| self.out.send(shore, Body::Report(bytes.clone())));
-            }
+            Notice::Report(bytes) => self.send_report(own, bytes),
             Notice::ChunkRead(chunk, bytes) => self.chunks.handle_read(&mut self.out, chunk, bytes.as_ref()),
             Notice::ChunkSaved { chunk, is_saved } => self.chunks.handle_saved(now, chunk, *is_saved),
             _ => {}
@@ -243,6 +254,7 @@ impl Backhaul {
         for (&id, peer) in &mut self.peers {
             peer.review(now, node, &mut self.out, id);
         }
+        self.tell_links();
         node.set_peer_digests(self.peers.values().filter_map(|peer| peer.digest).collect());
         if node.id().is_shore() {
             node.set_gateway(self.peers.iter().any(|(id, peer)| !id.is_shore() && peer.records.is_in_step));

@@ -3,8 +3,9 @@
 //! Each run earns the lead afresh, and a shore with no link to the others lets them have it.
 //!
 //! The leader is in charge. Shores that reach no leader put the steady one with the lowest number in charge, so a recall
-//! needs no majority. During a partition each side therefore has a shore in charge. If the radio joins the sides, all but
-//! one then [stand by](crate::reports::SecondShore), so that one hears the whole fleet.
+//! needs no majority. During a partition each side therefore has a shore in charge. If their lists reach each other, all but
+//! one then [stand by](crate::reports::SecondShore), so that one judges the whole fleet. The others leave the reports to the
+//! radio, unless the backhaul has a way round the cut.
 //!
 //! A report is evidence only if it names the boot in shore's lists, and a new boot makes every boat report again. So all
 //! shores use one boot, which passes from leader to leader.
@@ -93,7 +94,11 @@ impl Cluster {
     }
 
     pub fn agree_on_boot(&mut self, cx: &mut Context, own: u32) -> Option<NewBoot> {
-        let in_charge = cx.backhaul.shores().filter_map(|(_, peer)| Some((peer.leads, peer.boot?))).max();
+        let in_charge = cx
+            .backhaul
+            .shores()
+            .filter_map(|(_, peer)| Some(((peer.leads, !peer.stands_by), peer.boot?)))
+            .max();
         let charge = &mut self.charge;
         if cx.second_shore.leads() {
             charge.has_missed_reports = true;
@@ -108,10 +113,12 @@ impl Cluster {
         Some(NewBoot::Adopted(boot))
     }
 
-    /// Has a shore that is not in charge attract reports only if the one in charge does. Returns the stamp of that one's
-    /// latest list, by which to date them.
+    /// A shore that is not in charge attracts no reports if it could pass them only to one that stands by. Returns the stamp
+    /// of the latest list, by which to date them.
     pub fn follow_missing_lists(&self, cx: &mut Context, boot: u32) -> Option<Stamp> {
-        cx.node.stand_by(self.is_newcomer(cx) || cx.backhaul.shores().any(|(_, peer)| peer.stands_by));
+        let is_dead_end =
+            cx.backhaul.shores().any(|(_, peer)| peer.stands_by) && !cx.backhaul.reaches_a_judge();
+        cx.node.stand_by(self.is_newcomer(cx) || is_dead_end);
         let &MissingList { stamp, clock, .. } = cx.node.latest_list().0?;
         cx.second_shore.ignore(stamp);
         (stamp.shore_boot == boot).then(|| {

@@ -82,9 +82,11 @@ impl MissingLists {
         cx.second_shore.review(cx.now, cx.node.latest_list().0, rank);
         let stands_by = cx.second_shore.leads();
         let keeps_watch = stands_by && tracks.iter().any(|it| has_staged_the_trial(it.facts(cx)));
-        cx.node.stand_by(stands_by && !keeps_watch);
+        // The other's lists may have come round a cut in the backhaul, and its boats may have no way there by radio.
+        let passes_reports_on = stands_by && !cx.stands_alone() && cx.backhaul.reaches_a_judge();
+        cx.node.stand_by(stands_by && !keeps_watch && !passes_reports_on);
         let kept_watch = std::mem::replace(&mut self.dates_by_the_leader, keeps_watch);
-        if keeps_watch {
+        if keeps_watch || passes_reports_on {
             let at_sea = cx.node.latest_list().1;
             tracks.set_boot(at_sea.shore_boot);
             tracks.note_stamp(cx.now, at_sea);

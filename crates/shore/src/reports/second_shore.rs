@@ -1,10 +1,11 @@
-//! What shore does when it hears another only by radio, which would split the boats' reports between the two. A lone shore
-//! may have turned up after it was replaced, or the backhaul between several may be cut.
+//! What shore does when it hears the lists of another that it is not connected to, which would split the boats' reports
+//! between the two. A lone shore may have turned up after it was replaced, or the backhaul between several may be cut.
 //!
 //! - Each missing-report list names the other shore that its signer last heard. A boot is drawn at the start, so a
 //!   missing-report list that names this one was signed while this shore ran. No replay, and no missing-report list
 //!   from before a restart, can do that.
-//! - The shore of lower rank stands by. It takes no reports and judges nothing, so the other hears the whole fleet.
+//! - The shore of lower rank stands by. It judges nothing, and takes reports only if the backhaul has a way to the
+//!   other, which therefore hears the whole fleet.
 //!   But a lone shore that has itself staged the version on trial goes on judging that, by the reports that come its way.
 //!   Orders do not pass between lone shores. So such a shore gives up its own rollout, and refuses what only the leader can do.
 //! - Each forgets the other once no new missing-report list of its has come for a while.

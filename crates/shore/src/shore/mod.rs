@@ -221,7 +221,7 @@ impl Shore {
 
     fn handle_notice(&mut self, notice: Notice) {
         let now = self.cx.now;
-        self.cx.backhaul.handle_notice(now, &notice);
+        self.cx.backhaul.handle_notice(now, self.cx.node.id(), &notice);
         match notice {
             Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
             Notice::Held(ticket) => self.enqueue(ticket, TrackName::DEFAULT, None),

@@ -26,7 +26,7 @@ impl Boat {
             self.node.hand_over_reports();
             while let Some(notice) = self.node.poll_notice() {
                 is_due |= matches!(notice, Notice::ChunkSaved { .. } | Notice::Saving(..));
-                backhaul.handle_notice(now, &notice);
+                backhaul.handle_notice(now, self.node.id(), &notice);
             }
             if is_due {
                 backhaul.review(now, &mut self.node, None);
