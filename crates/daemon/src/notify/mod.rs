@@ -50,6 +50,9 @@ pub struct Notification {
     pub unix_s: u64,
     /// The message for a person to read.
     pub text: String,
+    /// Every boat of a group, of which the text names only a few.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub boats: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,13 +82,19 @@ impl Notification {
     /// The ID comes from the time and the text, which every shore has alike if they are those of an entry.
     fn on_track(track: TrackName, kind: Kind, unix_s: u64, text: &str) -> Self {
         let text = words::on_track(track, text);
-        Self { id: id_of(&format!("{unix_s} {text}")), kind, track, unix_s, text }
+        Self { id: id_of(&format!("{unix_s} {text}")), kind, track, unix_s, text, boats: Vec::new() }
     }
 
     /// What a receiver is sent. Chat services show the field `text`, and it may hold a release's label.
     fn payload(&self) -> Value {
-        let Self { id, kind, track, unix_s, text } = self;
-        json!({ "id": id, "kind": kind, "track": track, "unix_s": unix_s, "text": chat::inert(text), "exact_text": text })
+        let Self { id, kind, track, unix_s, text, boats } = self;
+        let mut payload = json!({
+            "id": id, "kind": kind, "track": track, "unix_s": unix_s, "text": chat::inert(text), "exact_text": text,
+        });
+        if !boats.is_empty() {
+            payload["boats"] = json!(boats);
+        }
+        payload
     }
 }
 

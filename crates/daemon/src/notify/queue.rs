@@ -28,18 +28,19 @@ struct Pending {
 impl Queue {
     pub fn extend(&mut self, new: Vec<Notification>) {
         for notification in new {
-            let text = notification.text.clone();
+            let (text, boats) = (notification.text.clone(), notification.boats.clone());
             self.0.push(Pending { notification, failures: 0, retry_at: None });
             if self.0.len() > CAPACITY {
-                self.fold(&text);
+                self.fold(&text, &boats);
             }
         }
     }
 
-    /// If several have this text, the oldest goes, and the next says so. No notification goes that says anything of its own.
-    fn fold(&mut self, text: &str) {
-        let mut alike =
-            (0..self.0.len()).filter(|&at| self.0[at].notification.text.trim_end_matches(FOLDED) == text);
+    /// If several have this text and these boats, the oldest goes, and the next says so. No notification goes that says
+    /// anything of its own.
+    fn fold(&mut self, text: &str, boats: &[String]) {
+        let is_alike = |it: &Notification| it.text.trim_end_matches(FOLDED) == text && it.boats == boats;
+        let mut alike = (0..self.0.len()).filter(|&at| is_alike(&self.0[at].notification));
         let (Some(oldest), Some(next)) = (alike.next(), alike.next()) else { return };
         self.0[next].notification.text = format!("{text}{FOLDED}");
         self.0.remove(oldest);
@@ -88,6 +89,17 @@ mod tests {
             true
         }) {}
         assert!(sent == all, "{} were sent", sent.len());
+    }
+
+    #[test]
+    fn groups_that_differ_only_in_the_boats_that_their_text_leaves_out_are_not_folded() {
+        let group = |boat| Notification {
+            boats: vec![format!("b{boat}")],
+            ..Notification::new(Kind::NoModel, 0, "group".into())
+        };
+        let mut queue = Queue::default();
+        queue.extend((0..=CAPACITY).map(group).collect());
+        assert_eq!(queue.0.len(), CAPACITY + 1);
     }
 
     #[test]

@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification, chat, doubts, id_of, timers};
 
+/// A larger group is sent in parts, since a command gets all the names in one variable, which Linux limits to 128 KiB.
+const LARGEST_GROUP: usize = 1000;
+
 #[derive(Serialize, Deserialize)]
 pub struct Triggers {
     /// Each entry that was read, by its serial and time. A new one can have either below the last: the clock goes back,
@@ -227,8 +230,8 @@ impl Triggers {
         (due, self.waiting) = std::mem::take(&mut self.waiting)
             .into_iter()
             .partition(|(kind, spells)| is_due(kind) && spells.iter().any(is_ready));
-        let tell = |(kind, spells): (Kind, BTreeSet<Spell>)| {
-            self.told_at.insert(kind, now);
+        self.told_at.extend(due.keys().map(|&kind| (kind, now)));
+        let tell = |kind: Kind, spells: &[Spell]| {
             let what = match kind {
                 Kind::CouldNotRevert => "Could not revert, and may still run a rolled-back version",
                 Kind::Unreverted => {
@@ -236,14 +239,18 @@ impl Triggers {
                 }
                 _ => "Running no model",
             };
-            let mut names: Vec<_> = spells.iter().map(|spell| spell.name.as_str()).collect();
-            names.dedup();
-            let (names, flag) = (words::names(names.into_iter()), track.flag());
+            let mut boats: Vec<_> = spells.iter().map(|spell| spell.name.clone()).collect();
+            boats.dedup();
+            let (names, flag) = (words::names(boats.iter().map(String::as_str)), track.flag());
             let text = format!("{what}: {names}. `driftnet status --boats{flag}` says why.");
             let event = serde_json::to_string(&(track, kind, &spells)).expect("it is plain data");
-            Notification { id: id_of(&event), ..Notification::on_track(track, kind, unix_s, &text) }
+            Notification { id: id_of(&event), boats, ..Notification::on_track(track, kind, unix_s, &text) }
         };
-        due.into_iter().map(tell).collect()
+        let mut told = Vec::new();
+        for (kind, spells) in due {
+            told.extend(Vec::from_iter(spells).chunks(LARGEST_GROUP).map(|part| tell(kind, part)));
+        }
+        told
     }
 
     fn note_recovery(&mut self, boat: &BoatView) {
@@ -629,6 +636,18 @@ mod tests {
             triggers.look(&fleet, &[], Instant::now(), 200).len()
         };
         assert_eq!([look(0, Some("unread")), look(1, Some("unread")), look(3, None)], [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_receiver_is_sent_the_name_of_every_boat_of_a_group() {
+        for (count, parts) in [(11, 1), (LARGEST_GROUP, 1), (LARGEST_GROUP + 1, 2)] {
+            let told =
+                Triggers::since(0).look(&fleet(Vec::new(), &vec![STOPPED; count]), &[], Instant::now(), 0);
+            let sent =
+                told.iter().flat_map(|it| it.payload()["boats"].as_array().cloned().unwrap_or_default());
+            assert_eq!(Vec::from_iter(sent), Vec::from_iter((1..=count).map(|boat| format!("b{boat}"))));
+            assert_eq!(told.len(), parts);
+        }
     }
 
     #[test]
