@@ -1,14 +1,15 @@
 //! Questions to a history that is made up, and kept in a real database.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use driftnet_control::history::{Fleet, History, HistoryArgs, State, search, to_csv};
 use driftnet_history::{DatedPiece, Filing, Reading, When};
-use driftnet_host::history::Database;
+use driftnet_host::history::{Database, FILE, Files, Reader};
 use driftnet_release::{
     BoatId, Hash, Score, TrackName, Version,
     journal::{BootId, Deed, Entry, Page, Piece, RunId, Tag},
 };
+use driftnet_shore::Scope;
 
 const DAY_S: u64 = 86_400;
 /// 1 January 2026.
@@ -65,8 +66,9 @@ fn sail(database: &mut Database, boat: BoatId, name: &str, days: u64) {
 
 fn ask(place: &Path, args: HistoryArgs) -> History {
     let boats = [(BoatId(60_000), ("old".into(), true))].into();
-    let fleet = Fleet { track: TrackName::DEFAULT, now_s: NEW_YEAR_S + 365 * DAY_S, boats };
-    search(place, fleet, &args.parse().unwrap()).unwrap()
+    let (scope, doubts) = (Scope { boats, ..Scope::default() }, Vec::new());
+    let fleet = Fleet { track: TrackName::DEFAULT, now_s: NEW_YEAR_S + 365 * DAY_S, scope, doubts };
+    search(&Files::only_in(place), &fleet, &args.parse().unwrap()).unwrap()
 }
 
 fn at(time: &str) -> HistoryArgs {
@@ -119,12 +121,17 @@ fn a_version_that_a_boat_only_reported_lists_the_gap_in_which_it_did() {
         .file(&[Filing::Reading(BoatId(1), TrackName::DEFAULT, reading)])
         .unwrap();
     let history = ask(place.path(), HistoryArgs { version: Some(9), ..HistoryArgs::default() });
-    let [gap] = &history.boats[0].spans[..] else { panic!("{history}") };
+    let [gap, next_load] = &history.boats[0].spans[..] else { panic!("{history}") };
+    assert_eq!(
+        (next_load.state, next_load.why),
+        (State::Unsure, gap.why),
+        "it may have had it until that ended"
+    );
     assert_eq!((gap.state, gap.began.latest.as_deref()), (State::Unknown, Some("2026-01-10T23:00:00Z")));
 }
 
 #[test]
-fn a_question_about_the_fleet_reads_fewer_runs_and_gives_the_same_answer() {
+fn a_question_about_the_fleet_gives_the_same_answer() {
     let place = fleet_of(&["auk"], 40);
     let days = ["2025-12-31", "2026-01-01", "2026-01-14", "2026-02-09", "2026-02-11"];
     for (day, hour, version) in
@@ -153,11 +160,48 @@ fn no_name_is_a_formula_a_number_or_a_date_in_a_spreadsheet() {
 }
 
 #[test]
+fn a_history_that_0_4_0_wrote_gives_the_same_answers_before_and_after_it_gets_its_sums() {
+    let (sample, place) = (Path::new("../../verify/upgrade/history-0.4.0"), tempfile::tempdir().unwrap());
+    std::fs::copy(sample.join("history.db"), place.path().join("history.db")).unwrap();
+    let old: History = serde_json::from_slice(&std::fs::read(sample.join("answer.json")).unwrap()).unwrap();
+    let gist = |History { boats, warnings, .. }: &History| {
+        let spans = Vec::from_iter(boats[0].spans.iter().map(|it| (it.state, it.version, &it.digest)));
+        format!("{} {spans:?} {:?} {warnings:?}", boats[0].boat, boats[0].reports)
+    };
+    for _ in 0..2 {
+        let new = ask(
+            place.path(),
+            HistoryArgs { boats: vec!["auk".into()], health: true, ..HistoryArgs::default() },
+        );
+        assert_eq!(gist(&new), gist(&old));
+        // A range may be wider than 0.4.0 made it.
+        let mut ranges =
+            new.boats[0].spans.iter().zip(&old.boats[0].spans).map(|(new, old)| (&new.began, &old.began));
+        assert!(ranges.all(|(new, old)| new.earliest <= old.earliest && new.latest >= old.latest));
+        Database::open(place.path()).unwrap();
+    }
+}
+
+#[test]
+fn a_period_of_one_date_lists_that_days_runs_and_a_warning_is_in_every_format() {
+    let (place, day) = (fleet_of(&["auk"], 21), || Some("2026-01-07".to_owned()));
+    let mut history = ask(
+        place.path(),
+        HistoryArgs { version: Some(2), since: day(), until: day(), ..HistoryArgs::default() },
+    );
+    assert!(to_csv(&history, false).unwrap().contains("auk,default,running,2,"));
+    history.warnings.push("Warning: a file is damaged.".into());
+    for text in [history.to_string(), to_csv(&history, false).unwrap(), to_csv(&history, true).unwrap()] {
+        assert!(text.contains("\nWarning: a file is damaged."), "{text}");
+    }
+}
+
+#[test]
 #[ignore = "a benchmark, which prints its figures"]
 fn a_year_of_900_boats() {
     let names = Vec::from_iter((1..=900).map(|number| format!("boat{number}")));
     let place = fleet_of(&Vec::from_iter(names.iter().map(String::as_str)), 365);
-    let size = std::fs::metadata(place.path().join(driftnet_host::history::FILE)).unwrap().len();
+    let size = std::fs::metadata(place.path().join(FILE)).unwrap().len();
     println!("The file has {} MB.", size / 1_000_000);
     let one_boat = || HistoryArgs { boats: vec!["boat450".into()], ..HistoryArgs::default() };
     for (what, args) in [
@@ -169,6 +213,9 @@ fn a_year_of_900_boats() {
     ] {
         let began = std::time::Instant::now();
         let rows = to_csv(&ask(place.path(), args), false).unwrap().lines().count();
-        println!("{what}: {rows} rows in {:.0?}", began.elapsed());
+        println!("{what}: {rows} rows in {:.2?}", began.elapsed());
     }
+    let (began, backup) = (std::time::Instant::now(), tempfile::tempdir().unwrap());
+    Reader::new(&Files::only_in(place.path()), Duration::from_secs(60)).copy_to(backup.path(), FILE).unwrap();
+    println!("A backup: {:.2?}", began.elapsed());
 }

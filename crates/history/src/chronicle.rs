@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use driftnet_release::{
-    Hash,
+    Hash, TrackName,
     journal::{BootId, Entry, Page, RunId},
 };
 use serde::{Deserialize, Serialize};
@@ -70,16 +70,22 @@ impl Run {
         self.end.when.latest
     }
 
+    pub fn tells_of(&self, track: TrackName) -> bool {
+        self.entries.iter().any(|it| it.entry.track == track)
+    }
+
     pub(crate) fn has(&self, number: u32) -> bool {
         self.entries.binary_search_by_key(&number, |it| it.number).is_ok()
     }
 
     fn merge(&mut self, other: &Self) {
+        // A boat may learn only after its first piece that entries before this run were lost.
+        self.follows = self.follows.filter(|_| other.follows.is_some());
         for dated in &other.entries {
             match self.entries.binary_search_by_key(&dated.number, |it| it.number) {
                 Ok(at) => {
                     let known = &mut self.entries[at];
-                    known.when.narrow(dated.when);
+                    known.when.close(dated.when);
                     known.quiet_ms = known.quiet_ms.max(dated.quiet_ms);
                 }
                 Err(at) => self.entries.insert(at, *dated),
@@ -96,8 +102,7 @@ impl Run {
             {
                 last.quiet_ms = last.quiet_ms.max(end.uptime_ms.saturating_sub(last.entry.uptime_ms));
             }
-            self.moments()
-                .for_each(|(uptime_ms, when)| when.narrow(end.when.moved(end.uptime_ms, uptime_ms)));
+            self.moments().for_each(|(uptime_ms, when)| when.close(end.when.moved(end.uptime_ms, uptime_ms)));
         }
     }
 
@@ -113,12 +118,23 @@ impl Chronicle {
         self.0.entry(run.id).and_modify(|known| known.merge(run)).or_insert_with(|| run.clone());
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        if self != other {
+            other.runs().for_each(|run| self.add(run));
+        }
+    }
+
     pub fn run(&self, id: RunId) -> Option<&Run> {
         self.0.get(&id)
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
         self.0.values()
+    }
+
+    /// How many runs and entries it has.
+    pub fn size(&self) -> usize {
+        self.runs().map(|run| 1 + run.entries.len()).sum()
     }
 
     /// The runs, in parts of some hundreds of entries.

@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Chronicle, Run, When};
+use crate::{Chronicle, Dossier, Fingerprints, Run, When};
 
 #[derive(Clone, Debug)]
 pub enum Filing {
@@ -17,8 +17,39 @@ pub enum Filing {
     Reading(BoatId, TrackName, Reading),
     /// [Add](Chronicle::add) these runs from another shore.
     Runs(BoatId, Vec<Run>),
-    /// Only for the data folder, which answers with [`Filed::Chronicle`].
-    Read(BoatId),
+    /// Add all that a shore has sent of the boat, but only the readings that are [news](Dossier::keep_news). Once that is synced,
+    /// answer with [`Filed::Fetched`].
+    Fetched {
+        shore: BoatId,
+        boat: BoatId,
+        dossier: Dossier,
+    },
+    /// [Answer](Lookup::answer) once, from what both places have of the boat.
+    Read(BoatId, Lookup),
+}
+
+/// Why shore reads what it has of a boat.
+#[derive(Clone, Debug)]
+pub enum Lookup {
+    Chronicle,
+    /// To ask this shore for what else it has.
+    ToAsk(BoatId),
+    /// This shore has asked, and has so much.
+    ToTell(BoatId, Fingerprints),
+}
+
+impl Lookup {
+    pub fn needs_readings(&self) -> bool {
+        !matches!(self, Self::Chronicle)
+    }
+
+    pub fn answer(&self, boat: BoatId, own: Dossier) -> Filed {
+        match *self {
+            Self::Chronicle => Filed::Chronicle(boat, own.runs.into_iter().collect()),
+            Self::ToAsk(shore) => Filed::ToAsk { shore, boat, own: own.fingerprints() },
+            Self::ToTell(shore, ref theirs) => Filed::ToTell { shore, boat, more: own.beyond(theirs) },
+        }
+    }
 }
 
 /// A place that fails gives no answer.
@@ -26,6 +57,22 @@ pub enum Filing {
 pub enum Filed {
     Piece(BoatId, Tag, Receipt),
     Chronicle(BoatId, Chronicle),
+    ToAsk {
+        shore: BoatId,
+        boat: BoatId,
+        own: Fingerprints,
+    },
+    ToTell {
+        shore: BoatId,
+        boat: BoatId,
+        more: Dossier,
+    },
+    Fetched {
+        shore: BoatId,
+        boat: BoatId,
+    },
+    /// The place has begun a new file, so shore may have lost some of what it had fetched.
+    BegunAgain,
 }
 
 /// What one of a boat's reports said.

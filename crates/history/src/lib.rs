@@ -4,16 +4,20 @@
 //! |---|---|
 //! | `when` | A time that is known only to lie in a range. |
 //! | `chronicle` | All that shore has of one boat's journal. |
+//! | `dossier` | That and the boat's reports, and what another shore lacks of them. |
 //! | `filing` | What shore asks of the places that keep chronicles. |
-//! | `outline` | Picks the runs that bear on a question. |
-//! | `dating` | Narrows each entry's range by those of the others. |
+//! | `outline` | A few numbers about a run, which are stored beside it. |
+//! | `dating` | Gives each entry the range of its time. |
 //! | `timeline` | Turns a chronicle into spans, with every gap among them. |
+//! | `leads` | Picks the spans in which a boat may have had a version. |
 //!
 //! Every time is by shore's wall clock. A boat's own is only ever quoted.
 
 mod chronicle;
 mod dating;
+mod dossier;
 mod filing;
+mod leads;
 mod outline;
 #[cfg(test)]
 mod tests;
@@ -22,7 +26,9 @@ mod when;
 
 pub use self::{
     chronicle::{Chronicle, Run},
-    filing::{DatedPiece, Filed, Filing, Reading},
+    dossier::{Dossier, Fingerprints},
+    filing::{DatedPiece, Filed, Filing, Lookup, Reading},
+    leads::Leads,
     outline::Outline,
     timeline::{Cause, Gap, Span, State, Timeline},
     when::When,

@@ -30,8 +30,8 @@ pub enum State {
     },
     Stopped,
     /// A command is under way or has failed, or the detector has fallen silent. It may have any of these, of which the last is
-    /// the one that it was last given, or none. Just after a start it may also have what it had before.
-    Unsure(Vec<Version>),
+    /// the one that it was last given, or none. If no command has succeeded since a gap, it may also have what it got in that.
+    Unsure(Vec<Version>, Option<Gap>),
     Unknown(Gap),
 }
 
@@ -43,8 +43,10 @@ pub enum Cause {
     Switch,
     /// The boat has gone back to it, as after a rollback.
     Revert,
-    /// It ran before, and has been confirmed again.
+    /// It ran before, and has been loaded again.
     Reload,
+    /// It ran before, and the boat is sure of it again with no load, as when `health` gives scores once more.
+    Reassured,
 }
 
 /// Why nothing is known.
@@ -54,7 +56,7 @@ pub enum Gap {
     BeforeJournal,
     /// No daemon is known to have been running, or it had yet to load anything.
     Restart,
-    /// The boat made entries that shore lacks: its journal overflowed, or its data folder was replaced.
+    /// The boat may have made entries that shore lacks: its journal overflowed, or its data folder was replaced or put back.
     Lost,
     /// The boat has sent nothing later.
     Unheard,
@@ -70,22 +72,26 @@ pub struct Timeline {
 impl Timeline {
     pub fn new(chronicle: Chronicle, track: TrackName) -> Self {
         let mut timeline = Self { spans: Vec::new(), stretches: Vec::new() };
-        let (mut gap, mut last_run) = (Gap::BeforeJournal, None);
-        for run in dating::date(chronicle.0.into_values().collect()) {
-            let mut next_number = 0;
-            let mut is_lost = run.end.count > 0 && last_run.replace(run.id) != run.follows;
+        let (mut gap, mut last_run, mut detector) = (Gap::BeforeJournal, None, Detector::default());
+        let runs = dating::date(chronicle.0.into_values().collect());
+        for run in runs.iter().filter(|run| run.end.count > 0) {
+            let (mut next_number, mut is_lost) = (0, last_run.replace(run.id) != run.follows);
             for entries in run.entries.chunk_by(|a, b| a.number + 1 == b.number) {
-                if (is_lost || entries[0].number != next_number) && gap != Gap::BeforeJournal {
+                if is_lost || entries[0].number != next_number {
                     gap = Gap::Lost;
                 }
                 (next_number, is_lost) = (entries[entries.len() - 1].number + 1, false);
-                if timeline.add_stretch(&run, entries, track, gap) {
+                if timeline.add_stretch(run, entries, track, gap, &mut detector) {
                     gap = Gap::Restart;
                 }
             }
-            if (is_lost || next_number != run.end.count) && gap != Gap::BeforeJournal {
+            if is_lost || next_number != run.end.count {
                 gap = Gap::Lost;
             }
+        }
+        // No entry about the track has come since the loss.
+        if let Some(last) = runs.last().filter(|_| gap == Gap::Lost && !timeline.spans.is_empty()) {
+            timeline.add_gap(Gap::Lost, last.end.when);
         }
         timeline.add_gap(Gap::Unheard, FOR_EVER);
         timeline
@@ -97,14 +103,22 @@ impl Timeline {
     }
 
     /// Adds the spans of some consecutive entries, behind a gap. Returns whether any was about the track.
-    fn add_stretch(&mut self, run: &Run, entries: &[Dated], track: TrackName, gap: Gap) -> bool {
+    fn add_stretch(
+        &mut self,
+        run: &Run,
+        entries: &[Dated],
+        track: TrackName,
+        gap: Gap,
+        detector: &mut Detector,
+    ) -> bool {
         let last = &entries[entries.len() - 1];
         let ended =
             if last.number + 1 == run.end.count { run.end.when } else { last.when.moved(0, last.quiet_ms) };
         let mut own = entries.iter().filter(|it| it.entry.track == track).peekable();
         let Some(first) = own.peek() else { return false };
         self.add_gap(gap, first.when);
-        let (start, mut detector) = (self.spans.len(), Detector::default());
+        let start = self.spans.len();
+        detector.cross(gap);
         for &Dated { entry, when, .. } in own {
             let Some(state) = detector.follow(entry.deed) else { continue };
             self.spans.last_mut().expect("a gap comes first").ended = when;
@@ -153,8 +167,17 @@ impl State {
     pub fn names(&self, wanted: Version) -> bool {
         match self {
             Self::Running { version, .. } => *version == wanted,
-            Self::Unsure(versions) => versions.contains(&wanted),
+            Self::Unsure(versions, _) => versions.contains(&wanted),
             Self::Stopped | Self::Unknown(_) => false,
+        }
+    }
+
+    /// The gap because of which the detector may have had a version that is not named.
+    pub fn gap(&self) -> Option<Gap> {
+        match *self {
+            Self::Unknown(gap) => Some(gap),
+            Self::Unsure(_, gap) => gap,
+            Self::Running { .. } | Self::Stopped => None,
         }
     }
 }
@@ -172,10 +195,19 @@ struct Detector {
     last: Option<Deed>,
     confirmed: Option<Version>,
     may_have: Vec<Version>,
+    /// The gap since which no command has succeeded.
+    gap: Option<Gap>,
+    is_loading: bool,
     is_reverting: bool,
 }
 
 impl Detector {
+    /// The detector outlives the daemon, so it may still have whatever it had before a gap.
+    fn cross(&mut self, gap: Gap) {
+        let gap = self.gap.filter(|_| gap == Gap::Restart).or(Some(gap));
+        *self = Self { may_have: std::mem::take(&mut self.may_have), gap, ..Self::default() };
+    }
+
     /// `None` if the entry changes nothing.
     fn follow(&mut self, deed: Deed) -> Option<State> {
         if self.last.replace(deed) == Some(deed) {
@@ -184,24 +216,27 @@ impl Detector {
         Some(match deed {
             Deed::Loaded { version, digest } | Deed::Linked { version, digest } => {
                 let cause = match self.confirmed.replace(version) {
-                    before if before == Some(version) => Cause::Reload,
+                    before if before == Some(version) && self.is_loading => Cause::Reload,
+                    before if before == Some(version) => Cause::Reassured,
                     before if self.is_reverting || before > Some(version) => Cause::Revert,
                     None => Cause::Start,
                     Some(_) => Cause::Switch,
                 };
-                self.is_reverting = false;
+                (self.gap, self.is_loading, self.is_reverting) = (None, false, false);
                 self.may_have.clear();
                 self.may_have.push(version);
                 State::Running { version, digest, cause, is_confirmed: matches!(deed, Deed::Loaded { .. }) }
             }
             Deed::Loading { version, is_revert } => {
+                self.is_loading = true;
                 self.is_reverting |= is_revert;
                 self.may_have.retain(|&it| it != version);
                 self.may_have.push(version);
-                State::Unsure(self.may_have.clone())
+                State::Unsure(self.may_have.clone(), self.gap)
             }
-            Deed::Stopping | Deed::Doubted => State::Unsure(self.may_have.clone()),
+            Deed::Stopping | Deed::Doubted => State::Unsure(self.may_have.clone(), self.gap),
             Deed::Stopped => {
+                self.gap = None;
                 self.may_have.clear();
                 State::Stopped
             }

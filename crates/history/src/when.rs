@@ -27,6 +27,11 @@ impl When {
         Self { earliest, latest: u64::MAX }
     }
 
+    /// Whether shore had no means to measure how early it may be.
+    pub fn is_open(self) -> bool {
+        self.earliest == 0
+    }
+
     pub fn contains(self, unix_ms: u64) -> bool {
         (self.earliest..=self.latest).contains(&unix_ms)
     }
@@ -50,6 +55,13 @@ impl When {
     /// Leaves the range as it is if the other contradicts it.
     pub fn narrow(&mut self, other: Self) {
         *self = self.meet(other).unwrap_or(*self);
+    }
+
+    /// Narrows only an open range. One that was measured stands, since the other may come from a clock that was wrong.
+    pub fn close(&mut self, other: Self) {
+        if self.is_open() {
+            self.narrow(other);
+        }
     }
 
     /// The smallest range that covers both.

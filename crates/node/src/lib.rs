@@ -50,7 +50,7 @@ pub use driftnet_base::{
 pub use driftnet_transfer as transfer;
 pub use install::{Has, LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use instructions::AirOrderStatus;
-pub use journal::HostClocks;
+pub use journal::{HostClocks, JournalMark};
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};
 pub use node::{Node, PauseStatus, RadioSetup, RadioStatus, ReleaseStatus, Settings, Status};
 pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket, Unconfirmed};

@@ -73,6 +73,7 @@ pub use self::{
         Alert, Doubt, Evidence, Finding, Gravity, Group, PastGroup, PastVerdict, Sample, Trouble, Unproven,
         Verdict, WithoutFallback,
     },
+    history::Scope,
     keys::{Credentials, Membership, SigningRequest},
     log::{
         AuditAction, Author, Basis, Ending, Entry, Heading, HeldBack, History, OrderedAir, PastRollback,

@@ -182,5 +182,7 @@ pub(crate) const MIN_READING_INTERVAL: Duration = seconds(20);
 pub(crate) const MAX_READING_INTERVAL: Duration = seconds(3600);
 /// A report is not kept if the list that it names had been replaced for this long, since it may have lain in a relay.
 pub(crate) const READING_DELAY: Duration = seconds(180);
+/// A shore that has had no answer about a boat's history, or could not file it, asks again after this long.
+pub(crate) const FETCH_RETRY: Duration = seconds(30);
 /// Several shores compare one boat's chronicle this often, so a round of 900 boats takes half an hour.
 pub(crate) const CHRONICLE_INTERVAL: Duration = seconds(2);

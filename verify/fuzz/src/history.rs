@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::FileExt};
 
 use driftnet_control::history::{Fleet, History, HistoryArgs, search, to_csv};
 use driftnet_history::{Chronicle, DatedPiece, Filing, Reading, When};
-use driftnet_host::history::{Database, FILE};
+use driftnet_host::history::{Database, FILE, Files};
 use driftnet_release::{BoatId, TrackName, Version, journal};
 use tempfile::TempDir;
 
@@ -24,7 +24,7 @@ pub fn run(input: &[u8]) {
         file.write_all_at(&[value], u16::from_be_bytes([high, low]).into()).unwrap();
     }
     for question in questions(&String::from_utf8_lossy(time)).into_iter().flat_map(HistoryArgs::parse) {
-        if let Ok(history) = search(folder.path(), fleet(), &question) {
+        if let Ok(history) = search(&Files::only_in(folder.path()), &fleet(), &question) {
             let _ = (to_csv(&history, false), to_csv(&history, true));
         }
     }
@@ -44,13 +44,13 @@ fn folder_with(filings: &[Filing]) -> TempDir {
 }
 
 fn fleet() -> Fleet {
-    Fleet { track: TrackName::DEFAULT, now_s: NOW_S, boats: Default::default() }
+    Fleet { track: TrackName::DEFAULT, now_s: NOW_S, scope: Default::default(), doubts: Vec::new() }
 }
 
 pub(crate) fn answer() -> History {
     let folder = folder_with(&filings([&runs()[..]].into_iter()));
     let question = HistoryArgs { health: true, ..HistoryArgs::default() }.parse().unwrap();
-    search(folder.path(), fleet(), &question).unwrap()
+    search(&Files::only_in(folder.path()), &fleet(), &question).unwrap()
 }
 
 fn questions(time: &str) -> [HistoryArgs; 4] {

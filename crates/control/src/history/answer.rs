@@ -17,6 +17,9 @@ pub struct History {
     pub until: Option<String>,
     pub version: Option<u32>,
     pub boats: Vec<BoatHistory>,
+    /// Why shore may have or get entries that this answer lacks, as when a file is damaged or another shore has yet to be heard.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -39,7 +42,8 @@ pub struct Span {
     pub version: Option<u32>,
     /// The model's digest, as `publish --json` prints it.
     pub digest: Option<String>,
-    /// If the state is `unsure`: the versions that the boat had given its detector, ending with the latest.
+    /// If the state is `unsure`: the versions that the boat had given its detector, ending with the latest. If `why`
+    /// names a gap, the detector may also still have what it got in that.
     pub may_have: Vec<u32>,
     pub why: Option<Why>,
     pub began: Range,
@@ -126,24 +130,26 @@ impl From<&history::Span> for Span {
             &history::State::Running { version, digest, cause, is_confirmed } => Self {
                 version: Some(version.0),
                 digest: Some(digest.to_string()),
-                ..bare(if is_confirmed { State::Running } else { State::Unconfirmed }, Some(cause.into()))
+                ..bare(if is_confirmed { State::Running } else { State::Unconfirmed }, Why::of(cause))
             },
             history::State::Stopped => bare(State::Stopped, None),
-            history::State::Unsure(versions) => {
-                Self { may_have: versions.iter().map(|it| it.0).collect(), ..bare(State::Unsure, None) }
-            }
+            history::State::Unsure(versions, gap) => Self {
+                may_have: versions.iter().map(|it| it.0).collect(),
+                ..bare(State::Unsure, gap.map(Why::from))
+            },
             &history::State::Unknown(gap) => bare(State::Unknown, Some(gap.into())),
         }
     }
 }
 
-impl From<Cause> for Why {
-    fn from(cause: Cause) -> Self {
+impl Why {
+    fn of(cause: Cause) -> Option<Self> {
         match cause {
-            Cause::Start => Self::Start,
-            Cause::Switch => Self::Switch,
-            Cause::Revert => Self::Revert,
-            Cause::Reload => Self::Reload,
+            Cause::Start => Some(Self::Start),
+            Cause::Switch => Some(Self::Switch),
+            Cause::Revert => Some(Self::Revert),
+            Cause::Reload => Some(Self::Reload),
+            Cause::Reassured => None,
         }
     }
 }

@@ -1,39 +1,52 @@
-//! Answers a question from shore's database.
+//! Answers a question from shore's files. Each boat's answer comes from all of its runs, whichever other boats are asked about.
 
-use std::{collections::BTreeMap, path::Path};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use driftnet_history::{Gap, Outline, Reading, Span, State, Timeline, When};
-use driftnet_host::history::{Database, FILE};
-use driftnet_release::{BoatId, TrackName, Version};
-use driftnet_shore::FleetView;
+use driftnet_history::{Leads, Reading, Span, State, Timeline, When};
+use driftnet_host::history::{Files, Reader};
+use driftnet_release::{BoatId, TrackName};
+use driftnet_shore::{FleetView, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::{
     answer::{self, BoatHistory, History, date},
     question::Question,
+    turns::Turn,
 };
+use crate::{operations::proof::doubt_of, status::words};
 
 /// An answer has no more spans and reports than this, which take some 100 MB of memory.
 const MOST_ROWS: usize = 200_000;
 /// Where the journal leaves a time open, the answer quotes a report from this near. Shore keeps one about every hour.
 const NEARBY_S: u64 = 2 * 3600;
-/// A boat may have had a version this long before any boat is known to have.
-const VERSION_MARGIN_MS: u64 = 30 * 86_400_000;
+/// A place that takes longer over one read is left out of the answer, which says so.
+const PATIENCE: Duration = Duration::from_secs(8);
 
 /// What a search needs to know of the present.
 pub struct Fleet {
     pub track: TrackName,
     pub now_s: u64,
-    /// Each boat's name, and whether it runs the track.
-    pub boats: BTreeMap<BoatId, (String, bool)>,
+    /// For the version that is asked about, if there is one.
+    pub scope: Scope,
+    /// Why shore may not know all that bears on the question, as clauses.
+    pub doubts: Vec<String>,
 }
 
-impl From<FleetView> for Fleet {
-    fn from(view: FleetView) -> Self {
-        let boats = view.boats.into_iter().map(|it| (it.id, (it.name, !it.is_off_track))).collect();
-        Self { track: view.track, now_s: view.unix_s, boats }
+impl Fleet {
+    pub fn new(view: &FleetView, scope: Scope, question: &Question) -> Self {
+        // A shore that lacks a stage cannot tell which boats it included.
+        let lacks_stages = question.version.and(doubt_of(view)).map(|why| why.to_string());
+        let doubts = is_behind(view).into_iter().chain(lacks_stages).collect();
+        Self { track: view.track, now_s: view.unix_s, scope, doubts }
     }
+}
+
+/// Why this shore may lack some history that the others have, as a clause.
+pub fn is_behind(view: &FleetView) -> Option<String> {
+    let awaited = Vec::from_iter(view.shores.iter().filter(|it| it.is_history_awaited).map(|it| &it.name));
+    (!awaited.is_empty())
+        .then(|| format!("this shore has yet to fetch the history of {}", words::list(awaited)))
 }
 
 /// What is wrong with a question, that only shore can tell.
@@ -51,66 +64,63 @@ pub enum Unanswerable {
 
 struct Search<'a> {
     question: &'a Question,
-    track: TrackName,
-    database: Database,
+    fleet: &'a Fleet,
+    reader: Reader,
     period: When,
 }
 
-/// `data` is shore's data folder.
-pub fn search(data: &Path, fleet: Fleet, question: &Question) -> Result<History> {
+pub fn search(files: &Files, fleet: &Fleet, question: &Question) -> Result<History> {
     let [at, since, until] =
         [question.at, question.since, question.until].map(|it| Some(it?.unix_s(fleet.now_s)));
     let (from_s, to_s) = (at.or(since).unwrap_or(0), at.or(until).unwrap_or(u64::MAX));
-    let (track, now) = (fleet.track, date(fleet.now_s).unwrap_or_default());
+    let now = date(fleet.now_s).unwrap_or_default();
     ensure!(from_s <= fleet.now_s, Unanswerable::InTheFuture(now));
     ensure!(from_s <= to_s, Unanswerable::Backwards);
-    let period = When { earliest: from_s * 1000, latest: to_s.saturating_mul(1000) };
-    let find = || {
-        let database = Database::open_to_read(data)?.map_or_else(Database::empty, Ok)?;
-        Search { question, track, database, period }.among(fleet.boats)
-    };
-    let boats = find().map_err(|error| match error.is::<Unanswerable>() {
-        true => error,
-        false => error.context(format!("cannot read {}", data.join(FILE).display())),
-    })?;
+    let latest = to_s.saturating_mul(1000).saturating_add(if at.is_some() { 0 } else { 999 });
+    let period = When { earliest: from_s * 1000, latest };
+
+    let _turn = Turn::wait(if question.boats.is_empty() { usize::MAX } else { question.boats.len() });
+    let mut search = Search { question, fleet, reader: Reader::new(files, PATIENCE), period };
+    let boats = search.each_boat();
+    search.reader.ensure_any()?;
+    let unsaved = files.are_failing().then(|| "shore cannot save what the boats send".into());
+    let causes = search.reader.faults().into_iter().chain(unsaved).chain(fleet.doubts.clone());
     let [at, since, until] = [at, since, until].map(|it| it.and_then(date));
     Ok(History {
-        track: track.to_string(),
+        track: fleet.track.to_string(),
         now,
         at,
         since,
         until,
         version: question.version.map(|it| it.0),
-        boats,
+        boats: boats?,
+        warnings: causes
+            .map(|why| format!("Warning: this answer may be incomplete, because {why}."))
+            .collect(),
     })
 }
 
 impl Search<'_> {
-    fn among(mut self, mut boats: BTreeMap<BoatId, (String, bool)>) -> Result<Vec<BoatHistory>> {
-        // A boat that has been revoked still has its past.
-        for (boat, name) in self.database.boats()? {
+    fn each_boat(&mut self) -> Result<Vec<BoatHistory>> {
+        let (named, Fleet { track, scope, .. }) = (&self.question.boats, self.fleet);
+        let mut boats = scope.boats.clone();
+        for (boat, name) in self.reader.names() {
             boats.entry(boat).or_insert((name, false));
         }
-        let named = &self.question.boats;
         if let Some(name) = named.iter().find(|&name| boats.values().all(|it| it.0 != *name)) {
             return Err(Unanswerable::NoSuchBoat(name.clone()).into());
         }
         boats.retain(|_, (name, _)| named.is_empty() || named.contains(name));
-        let outlines = boats.keys().map(|&boat| self.database.outlines(boat, self.track));
-        let outlines = outlines.collect::<Result<Vec<_>>>()?;
-        // A loss from long before any boat had the version is not worth listing.
-        if let Some(version) =
-            self.question.version.filter(|_| self.question.at.is_none() && named.is_empty())
-        {
-            let began =
-                outlines.iter().flatten().filter(|it| it.versions.contains(&version)).map(|it| it.began_ms);
-            let first = began.min().unwrap_or(0).saturating_sub(VERSION_MARGIN_MS);
-            self.period.narrow(When::from(first));
-        }
         let (mut found, mut rows) = (Vec::new(), 0);
-        for ((boat, (name, runs_track)), outlines) in boats.into_iter().zip(outlines) {
-            if runs_track || !named.is_empty() || !outlines.is_empty() {
-                let history = self.of(boat, name, &outlines)?;
+        for (boat, (name, is_on_track)) in boats {
+            let chronicle = self.reader.chronicle(boat);
+            if is_on_track
+                || !named.is_empty()
+                || scope.could_get.contains(&boat)
+                || chronicle.runs().any(|run| run.tells_of(*track))
+                || self.reader.has_reports(boat, *track)
+            {
+                let history = self.of(boat, name, &Timeline::new(chronicle, *track));
                 rows += history.spans.len() + history.reports.len();
                 ensure!(rows <= MOST_ROWS, Unanswerable::TooLong);
                 found.push(history);
@@ -119,82 +129,50 @@ impl Search<'_> {
         Ok(found)
     }
 
-    fn of(&self, id: BoatId, boat: String, outlines: &[Outline]) -> Result<BoatHistory> {
-        let Self { question, period, .. } = *self;
-        let over_time = question.version.filter(|_| question.at.is_none());
-        let reported = over_time.map(|it| self.database.reported(id, self.track, it)).transpose()?.flatten();
-        let runs = Outline::bearing_on(outlines, period, over_time);
-        // A boat that fell back to a program with no journal may have reported the version far from any entry about it.
-        let reach = runs.first().zip(runs.last()).map(|(first, last)| {
-            let is_latest = outlines.last().is_some_and(|it| it.run == last.run);
-            When { earliest: first.began_ms, latest: if is_latest { u64::MAX } else { last.ended.latest } }
-        });
-        let reaches_reports = reported
-            .and_then(|it| it.meet(period))
-            .is_none_or(|it| reach.and_then(|reach| reach.meet(it)) == Some(it));
-        let chronicle = match question.boats.is_empty() && reaches_reports {
-            true => self.database.runs(id, runs.iter().map(|it| it.run))?,
-            false => self.database.chronicle(id)?,
+    fn of(&mut self, id: BoatId, boat: String, timeline: &Timeline) -> BoatHistory {
+        let Self { question, period, fleet: Fleet { track, scope, .. }, .. } = *self;
+        let mut spans = match (question.at, question.version) {
+            (Some(_), _) => timeline.at(period.earliest),
+            (None, None) => timeline.during(period),
+            (None, Some(version)) => timeline.following(Leads {
+                version,
+                reported: self.reader.reported(id, *track, version),
+                could_get: scope.could_get.contains(&id),
+                staged_after_ms: scope.staged_after_s.map(|it| it * 1000),
+                recalled: &scope.recalled,
+            }),
         };
-        let timeline = Timeline::new(chronicle, self.track);
-        let mut spans =
-            if question.at.is_some() { timeline.at(period.earliest) } else { timeline.during(period) };
+        spans.retain(|span| span.extent().meet(period).is_some());
         let is_known =
             |span: &Span| matches!(span.state, State::Running { is_confirmed: true, .. } | State::Stopped);
         let is_certain = question.at.map(|_| matches!(spans[..], [span] if is_known(span)));
         let is_open = spans.iter().any(|span| matches!(span.state, State::Unknown(_)));
         if let Some(version) = question.version {
-            spans = self.about(version, reported, &timeline, spans);
+            spans.retain(|span| span.state.names(version) || span.state.gap().is_some());
         }
         let reports = match question.at {
-            Some(_) if question.wants_health || is_open => self.nearest(id)?,
+            Some(_) if question.wants_health || is_open => self.nearest(id),
             None if question.wants_health => {
-                self.database.readings(id, self.track, period.earliest / 1000..=period.latest / 1000)?
+                self.reader.readings(id, *track, period.earliest / 1000..=period.latest / 1000)
             }
             _ => Vec::new(),
         };
         let is_wanted = |it: &Reading| question.version.is_none_or(|version| it.running == Some(version));
-        let known_until = outlines.iter().map(|it| it.ended.earliest).max().max(timeline.known_until());
-        Ok(BoatHistory {
+        BoatHistory {
             boat,
-            known_until: known_until.and_then(|unix_ms| date(unix_ms / 1000)),
+            known_until: timeline.known_until().and_then(|unix_ms| date(unix_ms / 1000)),
             is_certain,
             spans: spans.into_iter().map(answer::Span::from).collect(),
             reports: reports.into_iter().filter(is_wanted).map(Into::into).collect(),
-        })
-    }
-
-    /// The spans in which the boat had the version, or may have. Any gap may hide it. Over a period, though, only the gaps that
-    /// border on it, have lost entries, or lie among the times when the boat `reported` it are listed, or every restart would be.
-    fn about<'t>(
-        &self,
-        version: Version,
-        reported: Option<When>,
-        timeline: &'t Timeline,
-        mut spans: Vec<&'t Span>,
-    ) -> Vec<&'t Span> {
-        let all = timeline.spans();
-        let beside = all.windows(2).filter(|pair| pair.iter().any(|it| it.state.names(version))).flatten();
-        let beside = Vec::from_iter(beside.filter(|it| matches!(it.state, State::Unknown(_))));
-        let is_open = |span: &Span| match span.state {
-            State::Unknown(gap) => {
-                self.question.at.is_some()
-                    || gap == Gap::Lost
-                    || reported.is_some_and(|it| span.extent().meet(it).is_some())
-                    || timeline.known_until().is_none()
-                    || beside.iter().any(|&it| std::ptr::eq(it, span))
-            }
-            _ => false,
-        };
-        spans.retain(|span| span.state.names(version) || is_open(span));
-        spans
+        }
     }
 
     /// The last report up to the time that is asked about, and the first after it.
-    fn nearest(&self, boat: BoatId) -> Result<Vec<Reading>> {
+    fn nearest(&mut self, boat: BoatId) -> Vec<Reading> {
         let at = self.period.earliest / 1000;
-        let nearby = self.database.readings(boat, self.track, at.saturating_sub(NEARBY_S)..=at + NEARBY_S)?;
+        let nearby =
+            self.reader.readings(boat, self.fleet.track, at.saturating_sub(NEARBY_S)..=at + NEARBY_S);
         let (before, after) = nearby.split_at(nearby.partition_point(|it| it.unix_s <= at));
-        Ok(before.last().into_iter().chain(after.first()).copied().collect())
+        before.last().into_iter().chain(after.first()).copied().collect()
     }
 }

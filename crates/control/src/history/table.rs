@@ -79,7 +79,13 @@ struct SpanRow<'a> {
 
 pub fn to_csv(history: &History, of_health: bool) -> Result<String> {
     let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    table.write_record(if of_health { &REPORT_COLUMNS[..] } else { &SPAN_COLUMNS })?;
+    let columns = if of_health { &REPORT_COLUMNS[..] } else { &SPAN_COLUMNS };
+    table.write_record(columns)?;
+    // A table gets passed on without whatever was printed beside it.
+    for warning in &history.warnings {
+        table
+            .write_record([warning.as_str()].into_iter().chain(std::iter::repeat_n("", columns.len() - 1)))?;
+    }
     for boat in &history.boats {
         let names = || [Text(&boat.boat), Text(&history.track)];
         for report in boat.reports.iter().filter(|_| of_health) {

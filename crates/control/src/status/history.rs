@@ -53,7 +53,7 @@ impl Display for History {
                 words::names(silent.into_iter())
             )?;
         }
-        Ok(())
+        self.warnings.iter().try_for_each(|warning| write!(f, "\n\n{warning}"))
     }
 }
 
@@ -125,6 +125,7 @@ impl Display for Span {
         }
         f.write_str(match self.why {
             None => "",
+            Some(_) if self.state == State::Unsure => ", and may still have had an earlier one",
             Some(Why::Start) => ", at a start",
             Some(Why::Switch) => ", by a switch",
             Some(Why::Revert) => ", by a revert",

@@ -10,7 +10,9 @@ pub fn lines(fleet: &FleetView) -> Vec<String> {
     let gateways = Some(&fleet.gateways).filter(|names| !names.is_empty());
     let gateways =
         gateways.map(|names| format!("Gateways: {}.", words::names(names.iter().map(String::as_str))));
-    fleet.shores.iter().map(|shore| line(shore, fleet)).chain(gateways).collect()
+    let behind =
+        crate::history::is_behind(fleet).map(|why| format!("The history here may be behind, because {why}."));
+    fleet.shores.iter().map(|shore| line(shore, fleet)).chain(behind).chain(gateways).collect()
 }
 
 fn line(shore: &ShoreView, fleet: &FleetView) -> String {

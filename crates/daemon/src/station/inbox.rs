@@ -31,6 +31,8 @@ pub enum Input {
     Filed(Place, driftnet_history::Filed),
     /// What is left of a hold by the crew, which the second place was too slow to tell of at the start.
     HeldFor(TrackName, CrewsHold),
+    /// How far each place says that the boat's journal had come before this run.
+    JournalMarks(Vec<driftnet_node::JournalMark>),
     Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(VerifiedCall),
     Position(Position),

@@ -15,6 +15,7 @@ pub mod detector;
 mod detector_record;
 mod diagnosis;
 mod inbox;
+mod journal_mark;
 mod last_load;
 mod lease;
 mod log;
@@ -53,7 +54,7 @@ use driftnet_host::{
     anchor,
     config::Config,
     data::Data,
-    history::Clerks,
+    history::{Clerks, Files},
     identity::{self, Nameplate},
     last_config::{self, NoData},
     own_tracks,
@@ -78,6 +79,7 @@ use signal_hook::{
 use self::{
     detector_record::DetectorRecord,
     inbox::{Inbox, Input, Post},
+    journal_mark::MarkKeeper,
     operator::Operator,
     protocol_loop::{Clock, ProtocolLoop},
     radios::Radios,
@@ -173,7 +175,8 @@ fn start(
     let note = (role == Role::Shore).then(|| Note::read(config));
     let tracks = Vec::from_iter(contents.trust.tracks());
     let (leases, holds) = lease::LeaseWriter::start(&replicas, &tracks, &post)?;
-    let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.is_some(), &post)
+    let history = (role == Role::Shore).then(|| Files::new(&replicas, &charter));
+    let boat_logs = server::open(config, about, access.clone(), leases, dashboard, history.clone(), &post)
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
@@ -195,7 +198,9 @@ fn start(
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
     let answers = post.clone();
     let answer = move |place, filed| answers.send(Input::Filed(place, filed));
-    let clerks = (role == Role::Shore).then(|| Clerks::start(&replicas, &charter, answer)).transpose()?;
+    let clerks = history.map(|files| Clerks::start(&files, answer)).transpose()?;
+    let journal_mark =
+        (role == Role::Boat).then(|| MarkKeeper::start(&replicas, post.clone())).transpose()?;
     let station = ProtocolLoop {
         sharers: Sharer::for_each_channel(config, &mut node, &post)?,
         handover: None,
@@ -212,6 +217,7 @@ fn start(
         signers,
         boat_logs,
         clerks,
+        journal_mark,
         awaits_second,
         bookmark,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,

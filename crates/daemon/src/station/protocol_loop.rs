@@ -24,6 +24,7 @@ use driftnet_shore::{self as shore, AuditAction, Verdict};
 use super::{
     boat_logs::BoatLogs,
     inbox::{Inbox, Input},
+    journal_mark::MarkKeeper,
     log, log_tail,
     operator::Operator,
     radios::Radios,
@@ -57,6 +58,8 @@ pub struct ProtocolLoop {
     pub boat_logs: BoatLogs,
     /// Only at shore.
     pub clerks: Option<Clerks>,
+    /// Only on a boat.
+    pub journal_mark: Option<MarkKeeper>,
     pub signers: Signers,
     /// What the second place held at the start has yet to come.
     pub awaits_second: bool,
@@ -137,6 +140,7 @@ impl ProtocolLoop {
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
             Input::Filed(place, filed) => node.handle_filed(place, filed),
             Input::HeldFor(track, hold) => node.resume_hold(track, hold),
+            Input::JournalMarks(marks) => node.recall_journal_marks(&marks),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
             Input::Operator(call) => self.operator.serve(call, node, now),
             Input::Position(fix) => node.handle_position(now, Some(fix)),
@@ -181,6 +185,7 @@ impl ProtocolLoop {
             std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
         }
         self.boat_logs.serve(&mut self.node);
+        self.journal_mark.iter_mut().for_each(|keeper| keeper.follow(&self.node));
         // The scores of the program and the config say nothing, and would triple the size of the history.
         let is_wanted =
             |it: &Filing| !matches!(it, Filing::Reading(_, track, _) if kind_of(*track).is_some());

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftnet_control::history::{HistoryArgs, to_csv};
 
-use super::{ClientArgs, Format, say};
+use super::{ClientArgs, Format, say, warn};
 
 #[derive(Args)]
 pub struct History {
@@ -22,6 +22,7 @@ impl History {
         ensure!(!(self.csv && format.json), "choose one of --csv and --json");
         let (of_health, question) = (self.question.health, self.question.parse()?);
         let history = self.station.client()?.history(question)?;
+        history.warnings.iter().filter(|_| self.csv).for_each(warn);
         if self.csv { say(to_csv(&history, of_health)?.trim_end()) } else { format.print(&history) }
     }
 }

@@ -79,6 +79,8 @@ fn the_api_and_the_dashboard_show_the_history_and_bad_questions_are_refused() {
         ("at=14:05", 400),
         ("at=2999-01-01", 400),
         ("bot=auk", 400),
+        ("at=2020-03-10T14:05+01:00", 200),
+        ("at=2020-03-10%2014:05", 400),
     ] {
         assert_eq!(viewer.curl(&format!("GET /v1/history?{query}"), "").0, status, "{query}");
     }
@@ -121,4 +123,52 @@ fn a_shore_that_has_lost_its_history_gets_it_from_another() {
     }
     harbour.start("shore-west");
     harbour.wait_until("it has the history again", || versions(harbour, "shore-west") == [1]);
+}
+
+#[test]
+fn a_data_folder_that_was_put_back_leaves_a_gap_with_lost_entries() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", DETECTOR);
+    harbour.start_all();
+    harbour.wait_until("shore has the journal", || versions(&harbour, "shore") == [1]);
+    harbour.stop("shore", Signal::TERM);
+    harbour.stop("auk", Signal::TERM);
+    harbour.copy("auk/data", "old-data");
+    let marked_run = |harbour: &Harbour| {
+        serde_json::from_str::<Value>(&harbour.read("auk/second/journal-mark")).unwrap()["run"].clone()
+    };
+    let first_run = marked_run(&harbour);
+    harbour.start("auk");
+    harbour.wait_until("the second place knows of this run", || marked_run(&harbour) != first_run);
+    harbour.stop("auk", Signal::TERM);
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    harbour.copy("old-data", "auk/data");
+    harbour.start_all();
+    let gaps = || {
+        Vec::from_iter(
+            spans(&harbour, "shore")
+                .into_iter()
+                .filter(|it| it["state"] == "unknown")
+                .map(|it| it["why"].clone()),
+        )
+    };
+    harbour.wait_until("shore has the new run", || gaps().len() == 3);
+    assert_eq!(gaps(), ["before_journal", "lost", "unheard"]);
+}
+
+#[test]
+fn a_staged_boat_that_is_unheard_may_have_had_the_version_even_once_it_is_revoked() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    harbour.start_all();
+    let table = |harbour: &Harbour, question: &str| harbour.at_shore(&format!("history {question} --csv"));
+    harbour.wait_until("shore has the journal", || table(&harbour, "brant").contains("unconfirmed,1,"));
+    harbour.stop("brant", Signal::TERM);
+    harbour.publish(2);
+    assert!(!table(&harbour, "--version 2").contains("brant"), "no stage includes it");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_staged(2, 100.0);
+    assert!(table(&harbour, "--version 2").contains("\nbrant,default,unknown,,,,unheard,"));
+    harbour.ok("revoke --fleet fleet brant");
+    harbour.at_shore("import fleet/amendments");
+    assert!(table(&harbour, "--version 2").contains("\nbrant,default,unknown,,,,unheard,"));
 }

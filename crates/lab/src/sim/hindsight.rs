@@ -123,7 +123,8 @@ impl Case<'_> {
             let allows = |span: &&Span| match span.state {
                 State::Running { version, .. } => had == Some(version),
                 State::Stopped => had.is_none(),
-                State::Unsure(_) | State::Unknown(_) => true,
+                State::Unsure(ref given, None) => had.is_none_or(|it| given.contains(&it)),
+                State::Unsure(_, Some(_)) | State::Unknown(_) => true,
             };
             (!answers.iter().any(allows))
                 .then(|| (at, format!("had {had:?}, and shore's history says {answers:?}")))

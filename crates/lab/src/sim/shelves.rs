@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_history::{Chronicle, Filed, Filing};
+use driftnet_history::{Chronicle, Dossier, Filed, Filing, Run};
 use driftnet_release::BoatId;
 use driftnet_shore::Station;
 use driftnet_store::Place;
@@ -22,18 +22,27 @@ impl Shelves {
     /// Files all that shore asks for, in each place that `can_write`.
     pub fn serve(&mut self, shore: &mut Station, can_write: impl Fn(Place) -> bool) {
         while let Some(filing) = shore.poll_filing() {
+            if let Filing::Read(boat, lookup) = &filing {
+                let mut both = Chronicle::default();
+                self.now.iter().filter_map(|shelf| shelf.get(boat)).for_each(|it| both.merge(it));
+                shore.handle_filed(Place::Data, lookup.answer(*boat, Dossier::of(both, Vec::new())));
+                continue;
+            }
             for (place, shelf) in [Place::Data, Place::Second].into_iter().zip(&mut self.now) {
-                let filed = match &filing {
+                let mut add =
+                    |boat, runs: &[Run]| runs.iter().for_each(|run| shelf.entry(boat).or_default().add(run));
+                let filed = match filing {
                     _ if !can_write(place) => None,
-                    Filing::Piece(piece) => Some(piece.file(shelf.entry(piece.boat).or_default())),
-                    Filing::Runs(boat, runs) => {
-                        runs.iter().for_each(|run| shelf.entry(*boat).or_default().add(run));
+                    Filing::Piece(ref piece) => Some(piece.file(shelf.entry(piece.boat).or_default())),
+                    Filing::Runs(boat, ref runs) => {
+                        add(boat, runs);
                         None
                     }
-                    &Filing::Read(boat) if place == Place::Data => {
-                        Some(Filed::Chronicle(boat, shelf.get(&boat).cloned().unwrap_or_default()))
+                    Filing::Fetched { shore, boat, ref dossier } => {
+                        add(boat, &dossier.runs);
+                        Some(Filed::Fetched { shore, boat })
                     }
-                    Filing::Read(_) | Filing::Name(..) | Filing::Reading(..) => None,
+                    Filing::Read(..) | Filing::Name(..) | Filing::Reading(..) => None,
                 };
                 filed.into_iter().for_each(|filed| shore.handle_filed(place, filed));
             }

@@ -20,6 +20,7 @@ mod a_refusal_waits_behind_no_order;
 mod a_report_has_room_for_what_is_watched;
 mod a_restore_forgets_no_order;
 mod a_rollout_keeps_to_its_plan;
+mod a_shore_fetches_the_history;
 mod a_stage_is_a_set_of_boats;
 mod a_version_keeps_its_pause_and_its_rules;
 mod a_version_that_keeps_health_from_starting;

@@ -18,6 +18,19 @@ pub(super) const CAPACITY: usize = 2048;
 /// Counts entries from the first that this folder ever had.
 pub(super) type Position = u64;
 
+/// How far a journal has come: its latest run, and how many entries that has.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JournalMark {
+    run: RunId,
+    count: u32,
+}
+
+impl JournalMark {
+    fn of(page: &Page) -> Self {
+        Self { run: page.run, count: page.first + page.entries.len() as u32 }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Book {
     boat: BoatId,
@@ -49,6 +62,18 @@ impl Book {
         let (bytes, sum) = file.split_last_chunk()?;
         let book: Self = postcard::from_bytes(bytes).ok().filter(|_| Hash::of(bytes) == Hash(*sum))?;
         (book.oldest < Position::MAX / 2 && (book.oldest..=book.end()).contains(&book.kept)).then_some(book)
+    }
+
+    /// `None` until this run has an entry, since the next would not follow it.
+    pub fn mark(&self) -> Option<JournalMark> {
+        self.pages.back().filter(|page| !page.entries.is_empty()).map(JournalMark::of)
+    }
+
+    /// If the book lacks entries that a mark tells of, this run follows none, and so shore sees the loss.
+    pub fn check_against(&mut self, mark: JournalMark) {
+        if !self.pages.iter().map(JournalMark::of).any(|own| own.run == mark.run && own.count >= mark.count) {
+            self.this_run().follows = None;
+        }
     }
 
     pub fn oldest(&self) -> Position {

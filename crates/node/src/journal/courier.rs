@@ -2,7 +2,8 @@
 //!
 //! The boat sends each entry once, and an empty piece now and then to say that nothing has changed. Shore keeps a piece only
 //! if it has the entry before it. So one receipt covers all earlier entries, and any piece shows a shore what it has lost.
-//! Nothing is sent again unless shore asks.
+//! Nothing is sent again unless shore asks. The boat then sends one piece and waits, because a list has only one answer for each
+//! boat, and that of a later piece would not tell whether to go back further.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use driftnet_release::{
 
 use super::{
     book::{Book, Position},
-    timers::{FIRST_BEAT, FIRST_LIST_TIMEOUT, LONGEST_BEAT, MIN_SPREAD, SPREAD_PER_BOAT},
+    timers::{FIRST_BEAT, FIRST_LIST_TIMEOUT, LONGEST_BEAT, MIN_SPREAD, PROBE_TIMEOUT, SPREAD_PER_BOAT},
 };
 
 /// A boat that has heard no list paces itself as one of so many.
@@ -33,11 +34,20 @@ pub(super) struct Courier {
     step_back: Position,
     /// The last piece had no room for some entries, or shore has asked for some again.
     is_behind: bool,
+    probe: Probe,
     /// When the next piece is to leave, once that has been drawn.
     turn: Option<Time>,
     /// How many empty pieces have followed the last entry, and when the next is due.
     beats: (u32, Time),
     list: Option<HeardList>,
+}
+
+/// The first piece after shore has said that it lacks entries.
+#[derive(Clone, Copy, PartialEq)]
+enum Probe {
+    None,
+    Due,
+    AwaitedUntil(Time),
 }
 
 struct HeardList {
@@ -56,6 +66,7 @@ impl Courier {
             unanswered: Recent::default(),
             step_back: FIRST_STEP_BACK,
             is_behind: false,
+            probe: Probe::None,
             turn: None,
             beats: (0, now + FIRST_BEAT),
             list: None,
@@ -78,6 +89,7 @@ impl Courier {
         };
         if let Some((_, end)) = answered(&self.unanswered, Receipt::Kept).filter(|it| it.1 > book.kept) {
             (book.kept, self.step_back) = (end, FIRST_STEP_BACK);
+            self.probe = Probe::None;
         }
         if let Some((from, _)) = answered(&self.unanswered, Receipt::Lacking) {
             if from <= book.kept {
@@ -85,6 +97,8 @@ impl Courier {
                 self.step_back = self.step_back.saturating_mul(2);
             }
             (self.sent, self.unanswered, self.is_behind) = (book.kept, Recent::default(), true);
+            // Shore refuses no piece that begins with the oldest entry.
+            self.probe = if book.kept > book.oldest() { Probe::Due } else { Probe::None };
         }
     }
 
@@ -105,7 +119,8 @@ impl Courier {
     pub fn take_turn(&mut self, now: Time, book: &Book, slower: f64, is_air_free: bool) -> Option<Position> {
         self.sent = self.sent.max(book.kept);
         let has_news = self.sent < book.end() || now >= self.beats.1;
-        if !has_news || self.list.is_none() && now - self.began < FIRST_LIST_TIMEOUT {
+        let awaits_an_answer = matches!(self.probe, Probe::AwaitedUntil(until) if now < until);
+        if !has_news || awaits_an_answer || self.list.is_none() && now - self.began < FIRST_LIST_TIMEOUT {
             return None;
         }
         let spread = self.spread(slower);
@@ -120,6 +135,8 @@ impl Courier {
         let beats = if end > self.sent { 0 } else { self.beats.0.saturating_add(1) };
         let first = FIRST_BEAT.max(self.spread(slower));
         self.beats = (beats, now + backoff(first, beats, LONGEST_BEAT.max(first)));
+        let until = now + PROBE_TIMEOUT.mul_f64(slower);
+        self.probe = if self.probe == Probe::Due { Probe::AwaitedUntil(until) } else { Probe::None };
         self.unanswered.push((tag, self.sent, end));
         (self.sent, self.is_behind) = (end, end < book.end());
     }

@@ -2,11 +2,13 @@
 //!
 //! - `book`: the entries, and their file.
 //! - `courier`: when they go to shore.
+//! - `doubts`: when a detector that has failed to give a score is believed again.
 //!
 //! The journal only watches. Nothing waits for it, and it is not saved while a revert has the disk.
 
 mod book;
 mod courier;
+mod doubts;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -22,9 +24,11 @@ use driftnet_release::{
 };
 use driftnet_store::Job;
 
+pub use self::book::JournalMark;
 use self::{
     book::Book,
     courier::Courier,
+    doubts::Doubts,
     timers::{MAX_SAVE_INTERVAL, MIN_SAVE_INTERVAL},
 };
 use crate::{
@@ -59,6 +63,10 @@ pub(crate) struct Journal {
     noted_at: Time,
     save_at: Time,
     is_saving: bool,
+    doubts: Doubts,
+    /// Whether the marks of earlier runs have been checked, and the mark of the last save since.
+    has_recalled: bool,
+    mark: Option<JournalMark>,
 }
 
 impl Journal {
@@ -67,7 +75,29 @@ impl Journal {
         let (run, uptime_ms) = (RunId(rng.u64(..)), clocks.uptime.as_millis() as u64);
         let book = Book::open(saved.as_deref(), boat, run, clocks.boot, uptime_ms);
         let courier = Courier::new(now, rng, &book);
-        Self { book, courier, clocks: (now, clocks), noted_at: now, save_at: Time::NEVER, is_saving: false }
+        Self {
+            book,
+            courier,
+            clocks: (now, clocks),
+            noted_at: now,
+            save_at: Time::NEVER,
+            is_saving: false,
+            doubts: Doubts::default(),
+            has_recalled: false,
+            mark: None,
+        }
+    }
+
+    pub fn recall(&mut self, now: Time, marks: &[JournalMark]) {
+        marks.iter().for_each(|&mark| self.book.check_against(mark));
+        self.has_recalled = true;
+        if self.book.mark().is_some() {
+            self.save_soon(now);
+        }
+    }
+
+    pub fn mark(&self) -> Option<JournalMark> {
+        self.mark
     }
 
     pub fn set_clocks(&mut self, now: Time, clocks: HostClocks) {
@@ -87,10 +117,17 @@ impl Journal {
         }
     }
 
-    /// Takes what the track's detector has confirmed, if the boat is sure of that.
-    pub fn follow(&mut self, now: Time, track: TrackName, confirmed: Option<Deed>) {
-        let was_sure = || matches!(self.book.latest(track), Some(Deed::Loaded { .. } | Deed::Linked { .. }));
-        if let Some(deed) = confirmed.or_else(|| was_sure().then_some(Deed::Doubted)) {
+    /// Takes what the track's detector has confirmed, if the boat is sure of that, and whether `health` has failed since.
+    pub fn follow(&mut self, now: Time, track: TrackName, confirmed: Option<Deed>, is_unscored: bool) {
+        let latest = self.book.latest(track);
+        let was_sure = matches!(latest, Some(Deed::Loaded { .. } | Deed::Linked { .. }));
+        if is_unscored {
+            self.doubts.note_failure(now, track, was_sure);
+        }
+        let is_in_doubt = latest == Some(Deed::Doubted) && self.doubts.last(now, track);
+        // A load that has succeeded is noted, even if the detector is yet to give a score.
+        let confirmed = confirmed.filter(|_| !(is_in_doubt || was_sure && is_unscored));
+        if let Some(deed) = confirmed.or(was_sure.then_some(Deed::Doubted)) {
             self.note(now, track, deed);
         }
     }
@@ -104,7 +141,7 @@ impl Journal {
         if now >= self.save_at && !self.is_saving {
             self.book.extend_to(self.uptime_ms(now));
             self.save_at = now + (now - self.noted_at).clamp(MIN_SAVE_INTERVAL, MAX_SAVE_INTERVAL);
-            self.is_saving = true;
+            (self.is_saving, self.mark) = (true, self.book.mark().filter(|_| self.has_recalled));
             out.job(Job::SaveJournal(self.book.encode()));
         }
     }

@@ -5,6 +5,7 @@ use driftnet_release::{
 };
 
 use super::{
+    HostClocks, Journal, Unopened,
     book::{Book, CAPACITY, Position},
     courier::Courier,
 };
@@ -101,4 +102,87 @@ fn entries_go_again_only_if_shore_lacks_them_and_from_further_back_each_time() {
     let (kept, lacking) = (Some(Receipt::Kept), Some(Receipt::Lacking));
     let answers = [None, None, lacking, kept, lacking, lacking, lacking, kept, None];
     assert_eq!(answers.map(&mut exchange), [0, 100, 100, 0, 100, 84, 52, 0, 100]);
+}
+
+#[test]
+fn a_boat_goes_back_as_far_as_shore_needs_though_a_list_answers_only_its_last_piece() {
+    let mut book = open(None, 0);
+    (0..200).for_each(|version| book.add(load(TrackName::DEFAULT, version)));
+    book.kept = book.end();
+    let (mut courier, mut shore_has, mut answer) = (Courier::new(Time(0), Rng::with_seed(1), &book), 2, None);
+    for second in 0..600 {
+        let now = Time(0) + seconds(second);
+        if second % 30 == 0 {
+            let (stamp, answered) =
+                (Stamp { number: second as u32, shore_boot: 1 }, Vec::from_iter(answer.take()));
+            let list = MissingList { stamp, answered, boats_per_shore: 1, ..MissingList::default() };
+            courier.follow(now, BOAT, &list, &mut book);
+        }
+        let Some(from) = courier.take_turn(now, &book, 1.0, true) else { continue };
+        let (tag, end) = (Tag::of(&second.to_le_bytes()), piece(&book, from).1);
+        courier.note_sent(now, 1.0, tag, end, &book);
+        let receipt = if from <= shore_has { Receipt::Kept } else { Receipt::Lacking };
+        shore_has = if receipt == Receipt::Kept { shore_has.max(end) } else { shore_has };
+        answer = Some((BOAT, tag.answer(receipt)));
+    }
+    assert_eq!(shore_has, book.end());
+}
+
+#[test]
+fn a_run_follows_none_if_a_mark_tells_of_entries_that_the_file_lacks() {
+    let mut book = open(None, 1);
+    let add = |book: &mut Book| {
+        book.add(load(TrackName::DEFAULT, 2));
+        (book.encode(), book.mark().unwrap())
+    };
+    let saves = [add(&mut book), add(&mut book), add(&mut open(Some(&book.encode()), 2))];
+    for ((age, (file, _)), (marked, &(_, mark))) in
+        saves.iter().enumerate().flat_map(|it| saves.iter().enumerate().map(move |of| (it, of)))
+    {
+        let mut book = open(Some(file), 3);
+        book.check_against(mark);
+        let this_run = piece(&book, book.end()).0.pages.pop().unwrap();
+        assert_eq!((this_run.run, this_run.follows.is_none()), (RunId(3), marked > age));
+    }
+}
+
+/// Follows a detector each second for so long, and returns the seconds in which the journal was sure of it.
+fn seconds_sure(length_s: u64, is_unscored: impl Fn(u64) -> bool) -> (Vec<u64>, Position) {
+    let clocks = HostClocks { boot: BootId(1), uptime: seconds(0), unix_s: 0 };
+    let mut journal = Journal::open(Unopened { saved: None, seed: 1 }, BOAT, Time(0), clocks);
+    let Entry { track, deed, .. } = load(TrackName::DEFAULT, 2);
+    let is_sure = |&second: &u64| {
+        journal.follow(Time(0) + seconds(second), track, Some(deed), is_unscored(second));
+        journal.book.latest(track) == Some(deed)
+    };
+    ((0..length_s).filter(is_sure).collect(), journal.book.end())
+}
+
+#[test]
+fn a_detector_is_doubted_from_the_first_failure_of_health_until_its_next_score() {
+    assert_eq!(seconds_sure(8, |second| (3..6).contains(&second)), (vec![0, 1, 2, 6, 7], 3));
+}
+
+#[test]
+fn a_health_that_keeps_failing_now_and_then_does_not_fill_the_journal() {
+    for period_s in [20, 600, 3000] {
+        let (sure, entries) = seconds_sure(7 * 86_400, |second| second % period_s >= period_s - 10);
+        assert!(sure.iter().all(|second| second % period_s < period_s - 10) && entries < 30, "{entries}");
+    }
+}
+
+#[test]
+fn a_journal_that_0_4_0_wrote_opens_whole() {
+    let file = include_bytes!("../../../../verify/upgrade/history-0.4.0/journal");
+    let book = Book::open(Some(file), BoatId(1), RunId(0), BootId(1), 0);
+    let (mut from, mut loaded) = (0, Vec::new());
+    while from < book.end() {
+        let (piece, end) = piece(&book, from);
+        let deeds = piece.pages.iter().flat_map(|page| &page.entries).map(|it| it.deed);
+        loaded.extend(
+            deeds.filter_map(|it| if let Deed::Loaded { version, .. } = it { Some(version.0) } else { None }),
+        );
+        from = end;
+    }
+    assert_eq!(loaded, [1, 2, 1, 1]);
 }

@@ -17,3 +17,8 @@ pub(super) const LONGEST_BEAT: Duration = seconds(1200);
 /// the last save of a run that is killed is unknown, unless shore has heard of it.
 pub(super) const MIN_SAVE_INTERVAL: Duration = seconds(30);
 pub(super) const MAX_SAVE_INTERVAL: Duration = seconds(600);
+/// A detector whose `health` has failed is believed again once it has not failed for this long. That doubles with each doubt.
+pub(super) const FIRST_DOUBT: Duration = seconds(1);
+pub(super) const LONGEST_DOUBT: Duration = seconds(3600);
+/// A boat that has gone back in its journal waits this long for shore's answer, on a usual radio, and then sends on.
+pub(super) const PROBE_TIMEOUT: Duration = seconds(120);

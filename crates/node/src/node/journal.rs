@@ -5,7 +5,7 @@ use driftnet_release::{TrackName, journal::Deed};
 
 use super::Node;
 use crate::{
-    journal::{HostClocks, Journal},
+    journal::{HostClocks, Journal, JournalMark},
     output::{Answer, DetectorCall, Hook},
 };
 
@@ -17,6 +17,16 @@ impl Node {
             Some(unopened) => self.journal = Some(Journal::open(unopened, self.cx.id, now, clocks)),
             None => self.journal.iter_mut().for_each(|journal| journal.set_clocks(now, clocks)),
         }
+    }
+
+    /// Call once, after the first [`handle_host_clocks`](Self::handle_host_clocks), with every mark that earlier runs have left.
+    pub fn recall_journal_marks(&mut self, marks: &[JournalMark]) {
+        self.journal.iter_mut().for_each(|journal| journal.recall(self.cx.now, marks));
+    }
+
+    /// What the driver is to keep outside the data folder. There is none until it has recalled the earlier ones.
+    pub fn journal_mark(&self) -> Option<JournalMark> {
+        self.journal.as_ref()?.mark()
     }
 
     /// Call as the command is handed to the driver.
@@ -41,7 +51,7 @@ impl Node {
         let (now, Some(journal)) = (self.cx.now, &mut self.journal) else { return };
         // A command that is about to begin makes an entry of its own.
         let idle = self.tracks.iter().filter(|track| !self.out.has_command(track.name));
-        idle.for_each(|track| journal.follow(now, track.name, track.confirmed(now)));
+        idle.for_each(|track| journal.follow(now, track.name, track.confirmed(now), track.is_unscored()));
     }
 
     /// A rollback's record and its revert have the disk to themselves.

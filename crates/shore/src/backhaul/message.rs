@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_history::Run;
+use driftnet_history::{Dossier, Fingerprints, Run};
 use driftnet_node::wire::{Digest, PassedOrder, RecordTag, RollCall, RouteAdvert};
 use driftnet_release::{
     BitSet, BoatId, Part, ReleaseId,
@@ -125,6 +125,10 @@ pub(crate) enum HistoryMessage {
     /// The fingerprint of the sender's chronicle. A shore whose own differs answers with `Runs`.
     Holds(BoatId, u64),
     Runs(BoatId, Vec<Run>),
+    /// The sender has so much of the boat, and wants the rest. Some `Part`s and an `End` answer it.
+    Wants(BoatId, Fingerprints),
+    Part(BoatId, Dossier),
+    End(BoatId),
 }
 
 /// A driver sends the messages of one priority in order, and only while none of an earlier priority is waiting.
@@ -146,7 +150,7 @@ impl Message {
             | Body::Pause(_) => Priority::Urgent,
             Body::Piece { .. }
             | Body::ModelPiece { .. }
-            | Body::History(HistoryMessage::Runs(..))
+            | Body::History(HistoryMessage::Runs(..) | HistoryMessage::Part(..) | HistoryMessage::End(_))
             | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_)) => Priority::Bulk,
             _ => Priority::Routine,
         }

@@ -2,18 +2,22 @@
 //!
 //! - `receipts`: when a boat may be told that its entries are safe.
 //! - `readings`: which reports are kept, to show health over time.
-//! - `sharing`: how several shores come to hold the same chronicles.
+//! - `fetching`: how a shore gets what another has, when the two meet.
+//! - `sharing`: how several shores then keep their chronicles alike.
+//! - `scope`: which boats a question must consider.
 //!
-//! Shore holds no history in memory, and nothing else that it does waits for any of this.
+//! Shore holds history in memory only in passing, and nothing else that it does waits for any of this.
 
+mod fetching;
 mod readings;
 mod receipts;
+mod scope;
 mod sharing;
 
 use std::collections::VecDeque;
 
 use driftnet_base::Time;
-use driftnet_history::{DatedPiece, Filed, Filing, When};
+use driftnet_history::{DatedPiece, Filed, Filing, Lookup, When};
 use driftnet_release::{
     BoatId, Report,
     journal::{LastList, Piece, Tag},
@@ -21,10 +25,12 @@ use driftnet_release::{
 use driftnet_store::Place;
 
 pub(crate) use self::receipts::Receipts;
-use self::{readings::Readings, receipts::Keeper, sharing::Sharing};
+pub use self::scope::Scope;
+use self::{fetching::Fetching, readings::Readings, receipts::Keeper, sharing::Sharing};
 use crate::{
     backhaul::{Body, HistoryMessage},
     context::Context,
+    view::ShoreView,
 };
 
 /// Filings beyond this many are dropped. Their boats send the entries again when shore finds that it lacks them.
@@ -37,6 +43,7 @@ pub(crate) struct Historian {
     waiting: VecDeque<Filing>,
     pub receipts: Receipts,
     readings: Readings,
+    fetching: Fetching,
     sharing: Sharing,
 }
 
@@ -47,8 +54,10 @@ impl Historian {
 
     fn file(&mut self, cx: &Context, filing: Option<Filing>) {
         let Some(filing) = filing.filter(|_| self.waiting.len() < MOST_WAITING) else { return };
-        if let Filing::Piece(DatedPiece { boat, .. }) | Filing::Reading(boat, ..) | Filing::Runs(boat, _) =
-            filing
+        if let Filing::Piece(DatedPiece { boat, .. })
+        | Filing::Reading(boat, ..)
+        | Filing::Runs(boat, _)
+        | Filing::Fetched { boat, .. } = filing
         {
             let member = cx.credentials.roster.ever_enrolled(cx.trust()).find(|it| it.id == boat);
             self.waiting.extend(member.map(|it| Filing::Name(boat, it.name.clone())));
@@ -84,6 +93,20 @@ impl Historian {
             }
             Filed::Piece(..) => {}
             Filed::Chronicle(boat, chronicle) => self.sharing.handle_read(cx, boat, &chronicle),
+            Filed::ToAsk { shore, boat, own } => {
+                cx.backhaul.tell(shore, Body::History(HistoryMessage::Wants(boat, own)))
+            }
+            Filed::ToTell { shore, boat, more } => {
+                let parts = more.parts().map(|part| HistoryMessage::Part(boat, part));
+                parts
+                    .chain([HistoryMessage::End(boat)])
+                    .for_each(|it| cx.backhaul.tell(shore, Body::History(it)));
+            }
+            Filed::Fetched { shore, boat } => {
+                self.fetching.handle_filed(shore, boat);
+                self.fetch(cx);
+            }
+            Filed::BegunAgain => self.fetching = Fetching::default(),
         }
     }
 
@@ -95,13 +118,38 @@ impl Historian {
             }
             HistoryMessage::Holds(boat, fingerprint) => self.sharing.handle_claim(from, boat, fingerprint),
             HistoryMessage::Runs(boat, runs) => Filing::Runs(boat, runs),
+            HistoryMessage::Wants(boat, theirs) => Filing::Read(boat, Lookup::ToTell(from, theirs)),
+            HistoryMessage::Part(boat, part) => return self.fetching.handle_part(cx.now, from, boat, part),
+            HistoryMessage::End(boat) => match self.fetching.handle_end(from, boat) {
+                Some(fetched) => fetched,
+                None => return self.fetch(cx),
+            },
         };
         self.file(cx, Some(filing));
+    }
+
+    /// The shore may have had more entries while there was no connection.
+    pub fn handle_connected(&mut self, shore: BoatId) {
+        self.fetching.begin_again_with(shore);
+    }
+
+    fn fetch(&mut self, cx: &Context) {
+        self.fetching.review(cx).into_iter().for_each(|read| self.file(cx, Some(read)));
+    }
+
+    /// Marks each other shore that may have entries which this one lacks.
+    pub fn mark_awaited(&self, cx: &Context, mut shores: Vec<ShoreView>) -> Vec<ShoreView> {
+        for view in shores.iter_mut().filter(|it| !it.is_here) {
+            let connected = cx.backhaul.shores().find(|(_, standing)| standing.name == view.name);
+            view.is_history_awaited = !connected.is_some_and(|(shore, _)| self.fetching.has_all_of(shore));
+        }
+        shores
     }
 
     pub fn review(&mut self, cx: &Context) {
         let read = self.sharing.review(cx);
         self.file(cx, read);
+        self.fetch(cx);
     }
 }
 

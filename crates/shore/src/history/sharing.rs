@@ -1,4 +1,4 @@
-//! Brings a shore that was away, or is new, the entries that the others have and the boats may no longer hold.
+//! Brings a shore any entries that it has missed or lost while it was connected to the others.
 //!
 //! Each shore goes round the boats, and tells the others the fingerprint of its chronicle of each. A shore whose own differs
 //! sends all of that. Nothing of this is saved, so it works alike after any restore.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use driftnet_base::Time;
-use driftnet_history::{Chronicle, Filing};
+use driftnet_history::{Chronicle, Filing, Lookup};
 use driftnet_release::BoatId;
 
 use crate::{
@@ -32,12 +32,12 @@ impl Sharing {
         }
         self.next_at = cx.now + CHRONICLE_INTERVAL;
         (self.last, self.is_unread) = (self.last % cx.last_boat().max(1) + 1, true);
-        Some(Filing::Read(BoatId(self.last)))
+        Some(Filing::Read(BoatId(self.last), Lookup::Chronicle))
     }
 
     pub fn handle_claim(&mut self, shore: BoatId, boat: BoatId, fingerprint: u64) -> Filing {
         self.claims.insert(shore, (boat, fingerprint));
-        Filing::Read(boat)
+        Filing::Read(boat, Lookup::Chronicle)
     }
 
     pub fn handle_read(&mut self, cx: &mut Context, boat: BoatId, chronicle: &Chronicle) {

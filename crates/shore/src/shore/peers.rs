@@ -89,6 +89,9 @@ impl Shore {
                 if matches!(input, Input::Message(from, Message(Body::InStep)) if !from.is_shore()) {
                     self.recovery.note_equal_records();
                 }
+                if let Input::Connected(peer) = input {
+                    self.historian.handle_connected(peer);
+                }
                 let meets_a_shore = matches!(input, Input::Connected(peer) if peer.is_shore());
                 let needs_review = self.cx.backhaul.handle(now, &mut self.cx.node, input);
                 if meets_a_shore && cluster.is_some() {

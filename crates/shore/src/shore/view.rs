@@ -14,6 +14,7 @@ use crate::{
     context::{Context, TrackFacts},
     decisions::approval,
     findings::Alert,
+    history::Scope,
     log::History,
     orders::Watch,
     reverts::Forbidden,
@@ -103,7 +104,9 @@ impl Shore {
             pauses: self.pause_receipts.shown(track),
             boats: boats.collect(),
             revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
-            shores: self.cluster.as_ref().map_or_else(Vec::new, |it| it.shores(cx, &self.signing, name, now)),
+            shores: self.cluster.as_ref().map_or_else(Vec::new, |it| {
+                self.historian.mark_awaited(cx, it.shores(cx, &self.signing, name, now))
+            }),
             gateways: gateways(cx),
             history,
             unlogged_rollbacks,
@@ -115,6 +118,10 @@ impl Shore {
             displaced: Vec::new(),
             displaced_since_0_4_0: Vec::new(),
         }
+    }
+
+    pub(crate) fn scope(&self, name: TrackName, version: Option<Version>) -> Scope {
+        Scope::of(self.tracks[name].facts(&self.cx), version)
     }
 
     pub(super) fn alerts(&self, name: TrackName, now: Time) -> Vec<Alert> {

@@ -231,6 +231,17 @@ impl Station {
         Some(shore.view(track, now))
     }
 
+    /// What a question about the history needs to know of the fleet. `None` at a boat.
+    pub fn scope(
+        &mut self,
+        track: TrackName,
+        version: Option<driftnet_release::Version>,
+    ) -> Option<crate::Scope> {
+        let Self::Shore(shore) = self else { return None };
+        shore.follow_tracks();
+        Some(shore.scope(track, version))
+    }
+
     /// Takes all the lines that publishers have listed here, and returns them with those that the track's log has.
     pub fn merge_file_list(&mut self, track: TrackName, lines: BTreeSet<String>) -> BTreeSet<String> {
         if let Self::Shore(shore) = self { shore.merge_file_list(track, lines) } else { lines }

@@ -26,6 +26,9 @@ pub struct ShoreView {
     /// Of the tokens that were just revoked at the shore that was asked: those that this one has said it refuses too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub has_revoked: Vec<String>,
+    /// Whether the shore that was asked has yet to fetch this one's history of the boats.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_history_awaited: bool,
     /// The track's versions whose whole deltas it has synced, newest first.
     pub holds: Vec<Version>,
 }

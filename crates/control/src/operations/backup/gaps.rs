@@ -15,19 +15,27 @@ use driftnet_store::{AUDIT, Contents, VolumeFile};
 
 use crate::{
     client::Client,
+    history,
     operations::{proof::doubt_of, timers},
     status::words::{list, versions},
 };
 
 /// Says if shore may lack what was confirmed, here or at the other shores. Call before the copy is made.
-pub fn later_orders(config: &Config) -> Option<String> {
+pub fn of_shore_itself(config: &Config) -> Vec<String> {
     let has_others = config.backhaul.as_ref().is_some_and(|backhaul| !backhaul.etcd.is_empty());
     let shore = Client::new(config).with_patience(Patience::Full).with_timeout(timers::CATCH_UP_TIMEOUT);
-    let why = match shore.status() {
-        Ok(station) => doubt_of(&station.fleet?)?.to_string(),
-        Err(_) => has_others.then_some("this shore does not answer, and the others may have gone on")?.into(),
+    let (orders, history) = match shore.status().map(|station| station.fleet) {
+        Ok(Some(fleet)) => (doubt_of(&fleet).map(|why| why.to_string()), history::is_behind(&fleet)),
+        Err(_) if has_others => {
+            (Some("this shore does not answer, and the others may have gone on".into()), None)
+        }
+        Ok(None) | Err(_) => (None, None),
     };
-    Some(format!("Warning: the backup may lack confirmed releases and orders, because {why}."))
+    let orders = orders
+        .map(|why| format!("Warning: the backup may lack confirmed releases and orders, because {why}."));
+    let history =
+        history.map(|why| format!("Warning: the backup may lack some of the boats' history, because {why}."));
+    orders.into_iter().chain(history).collect()
 }
 
 /// Replaces each damaged file of the audit log by the second place's copy. Names those that have no sound copy.

@@ -24,8 +24,9 @@ use driftnet_host::{
     config::{self, Config},
     data::{self, Data},
     files,
-    history::Database,
+    history::{self, Files, Reader},
     identity,
+    replica::Replicas,
 };
 use driftnet_node::Ledger;
 use driftnet_release::{Part, role};
@@ -44,7 +45,7 @@ pub fn make<T>(
 ) -> Result<(Data, Vec<String>)> {
     identity::read_keys::<role::Rollout>(&config.identity)
         .context("only shore is backed up; name its config with --config")?;
-    let later_orders = gaps::later_orders(config);
+    let doubts = gaps::of_shore_itself(config);
     let remembered = data::read_second(&config.second, timers::BACKUP_SECOND_PLACE_TIMEOUT);
     let copying = show("Copying");
     copy_station(&config.file, &config.identity, &config.data, folder, Source::Shore)?;
@@ -70,24 +71,25 @@ pub fn make<T>(
     });
     let volumes =
         gaps::mend_audit_files(&folder.join(config::DATA), warning.is_none().then_some(&config.second))?;
-    let warnings = [later_orders, warning, history, volumes, gaps::models(&data.contents)];
-    Ok((data, warnings.into_iter().flatten().collect()))
+    let warnings = [warning, history, volumes, gaps::models(&data.contents)];
+    Ok((data, doubts.into_iter().chain(warnings.into_iter().flatten()).collect()))
 }
 
-/// Takes the history from the data folder, or else from the second place. Returns a warning if neither can be read, since
-/// the rest of a backup matters more.
+/// Takes all that is sound of the history in either place. Returns a warning if that may not be all, since the rest of a backup
+/// matters more.
 fn copy_history(config: &Config, second: &Result<Remembered>, to: &Path) -> Option<String> {
-    let copy = |place: &Path| Database::open_to_read(place)?.map(|it| it.copy_to(to)).transpose();
-    let from_data = copy(&config.data);
-    let is_ours =
-        |it: &Remembered| Store::charter(&RealDisk::only_to_read(to)).is_ok_and(|own| !it.is_foreign(&own));
-    if !matches!(from_data, Ok(Some(())))
-        && second.as_ref().is_ok_and(is_ours)
-        && matches!(copy(&config.second), Ok(Some(())))
-    {
-        return None;
+    let own = Store::charter(&RealDisk::only_to_read(to)).ok();
+    let files = match own.filter(|own| second.as_ref().is_ok_and(|it| !it.is_foreign(own))) {
+        Some(own) => Files::new(&Replicas::of(config), own.bytes()),
+        None => Files::only_in(&config.data),
+    };
+    let mut reader = Reader::new(&files, timers::BACKUP_HISTORY_TIMEOUT);
+    let copied = if reader.finds_a_file() { reader.copy_to(to, history::FILE) } else { reader.ensure_any() };
+    if let Err(error) = copied {
+        return Some(format!("Warning: the backup lacks the boats' history: {error:#}."));
     }
-    from_data.err().map(|error| format!("Warning: the backup lacks the boats' history: {error:#}."))
+    let faults = Some(reader.faults()).filter(|it| !it.is_empty())?.join(", and ");
+    Some(format!("Warning: the backup may lack some of the boats' history, because {faults}."))
 }
 
 /// What a station is copied from.

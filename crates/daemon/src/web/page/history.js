@@ -31,7 +31,7 @@ function words({ state, version, digest, may_have, why }) {
     unconfirmed: `version ${version}, unconfirmed since the boat has no \`activate\``,
     unsure: may_have.length ? `unsure, given version ${may_have.join(", then ")}` : "unsure",
   };
-  return sentence([what[state] ?? state, WHY[why]].filter(Boolean).join(": "));
+  return sentence([what[state] ?? state, why && state === "unsure" ? "it may still have had an earlier one" : WHY[why]].filter(Boolean).join(": "));
 }
 
 const tone = ({ state, version }) => ({ running: version % 2 ? "holding" : "newest", stopped: "trouble", unknown: "unheard" })[state] ?? "warning";
@@ -72,10 +72,11 @@ function chart({ spans, reports }, since, now) {
   return svg;
 }
 
-function draw({ since, now, boats: [boat] }) {
+function draw({ since, now, warnings, boats: [boat] }) {
   const line = (span) => el("li", el("time.faint", range(span.began)), el("div", dot(tone(span)), prose(words(span))));
   const more = boat.spans.length > SPANS_LISTED && el("li.faint", prose("`driftnet history` lists the earlier ones."));
   return [
+    ...warnings.map((warning) => el("p", dot("warning"), prose(warning))),
     !boat.known_until && el("p.faint", "Shore has no journal from this boat. A boat on driftnet 0.3.0 or earlier keeps none, so only its health is shown."),
     chart(boat, time(since), time(now)),
     el("ol.scroll", boat.spans.slice(-SPANS_LISTED).reverse().map(line), more),

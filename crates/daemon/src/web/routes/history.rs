@@ -55,6 +55,7 @@ pub async fn history(
 ) -> Result<Response, HttpError> {
     let Asked { track, boats, at, since, until, version, health, csv } = asked;
     let boats = boats.iter().flat_map(|names| names.split(',')).map(String::from).collect();
+    let [at, since, until] = [at, since, until].map(|time| time.map(with_its_plus));
     let health = health == Some(true);
     let question =
         HistoryArgs { boats, at, since, until, version, health }.parse().map_err(as_bad_request)?;
@@ -69,6 +70,16 @@ pub async fn history(
         })
     };
     holder.ask(Lane::Question, answer).await
+}
+
+/// In a URL, the plus of `14:05+01:00` stands for a space unless it is escaped.
+fn with_its_plus(time: String) -> String {
+    let is_offset =
+        |word: &str| word.starts_with(['0', '1']) && word.bytes().all(|it| it.is_ascii_digit() || it == b':');
+    match time.rsplit_once(' ') {
+        Some((clock, offset)) if clock.contains(':') && is_offset(offset) => format!("{clock}+{offset}"),
+        _ => time,
+    }
 }
 
 fn with_status(error: anyhow::Error) -> anyhow::Error {

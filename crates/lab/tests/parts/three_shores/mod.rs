@@ -154,7 +154,7 @@ impl ThreeShores {
     }
 
     /// Carries messages until the shores have no more.
-    fn carry(&mut self) {
+    pub fn carry(&mut self) {
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
             for from in ALL {
