@@ -77,6 +77,10 @@ impl Operator {
                 node.hold_began_on(track).into_iter().for_each(|version| _ = began_on.send(version));
                 return answer.send(reply);
             }
+            VerifiedRequest::Scope(version, tell) => {
+                node.scope(track, version).into_iter().for_each(|scope| _ = tell.send(scope));
+                return answer.send(Reply::Done);
+            }
             VerifiedRequest::ExpectMore => {
                 node.expect_more(now);
                 return answer.send(Reply::Done);

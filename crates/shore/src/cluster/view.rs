@@ -45,6 +45,7 @@ impl Cluster {
             log_error: (!self.has_majority(now)).then(|| self.why_no_majority()),
             has_shared_all: self.has_shared_all(cx),
             has_revoked: Vec::new(),
+            is_history_awaited: false,
             holds: deltas.iter().filter_map(|(release, held)| whole(release, held.len())).collect(),
         };
         let keeps_dropping = |id| self.company.keeps_dropping(now, id);

@@ -28,6 +28,7 @@ use driftnet_control::{
 use driftnet_host::{
     config::Config,
     file_list,
+    history::Files,
     sockets::{self, Sockets},
     timed,
 };
@@ -71,6 +72,8 @@ pub enum VerifiedRequest {
     Doubt(Version),
     /// The node verifies these, as it does those from the air.
     Pauses(Vec<bytes::Bytes>),
+    /// Shore's loop sends back what a question about the history needs to know.
+    Scope(Option<Version>, mpsc::Sender<driftnet_shore::Scope>),
     /// The next part of a bundle is arriving.
     ExpectMore,
     FileList(file_list::Lines),
@@ -108,10 +111,11 @@ pub fn open(
     access: Access,
     leases: lease::LeaseWriter,
     dashboard: Option<String>,
-    is_shore: bool,
+    // Only at shore.
+    history: Option<Files>,
     post: &Post,
 ) -> io::Result<BoatLogs> {
-    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, is_shore)?);
+    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, history.is_some())?);
     let server = Arc::new(Server {
         leases: Mutex::new(leases),
         boat_logs: boat_logs.clone(),
@@ -119,6 +123,7 @@ pub fn open(
         about,
         access,
         dashboard,
+        history,
         routes: Route::all(config),
         post: post.clone(),
     });
@@ -137,6 +142,7 @@ struct Server {
     about: About,
     access: Access,
     dashboard: Option<String>,
+    history: Option<Files>,
     routes: Vec<Route>,
     post: Post,
 }
@@ -222,7 +228,10 @@ impl Server {
                 else {
                     bail!(NOT_SHORE)
                 };
-                match history::search(&self.config.data, fleet.into(), &question) {
+                let (tell, scope) = mpsc::channel();
+                ask(VerifiedRequest::Scope(question.version(), tell))?;
+                let (files, scope) = self.history.as_ref().zip(scope.try_recv().ok()).context(NOT_SHORE)?;
+                match history::search(files, &history::Fleet::new(&fleet, scope, &question), &question) {
                     Ok(found) => Ok(Reply::History(Ok(found))),
                     Err(error) => Ok(Reply::History(Err(error.downcast()?))),
                 }
