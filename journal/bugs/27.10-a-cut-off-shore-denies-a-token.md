@@ -10,4 +10,4 @@ it enters the revocation by name, which the log already applied in that way.
 
 **Test.** `a_cut_off_shore_revokes_a_token_that_it_has_not_heard_of`.
 
-**Cost.** A misspelt name succeeds at a shore that is cut off.
+**Cost.** A misspelt name succeeds at a shore that is cut off, with a warning.

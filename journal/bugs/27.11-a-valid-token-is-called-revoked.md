@@ -9,6 +9,7 @@ made elsewhere during the cut got 401 too.
 **Fix.** Every check has the same three answers, and the third is always 503, which commands take for silence. A shore
 with no majority says 401 only of a token that it knows to be revoked or suspended.
 
-**Test.** `a_token_is_called_wrong_only_by_a_shore_that_can_tell`.
+**Test.** `a_token_is_called_wrong_only_by_a_shore_that_can_tell`, and on real daemons
+`once_it_cannot_tell_it_answers_503_even_to_a_request_under_way`.
 
 **Cost.** A mistyped token gets 503 at a shore that is cut off.

@@ -27,14 +27,21 @@ struct Known {
     is_ready: bool,
     /// See [`Station::revoked_if_cut_off`](driftnet_shore::Station::revoked_if_cut_off).
     only_revoked: Option<VecDeque<TokenHash>>,
+    revoked_at_sea: Vec<TokenHash>,
     /// See [`Station::awaited_witnesses`](driftnet_shore::Station::awaited_witnesses).
     awaited_witnesses: Option<Unproven>,
 }
 
 impl Access {
-    pub fn update(&self, tokens: &Tokens, is_ready: bool, only_revoked: Option<&VecDeque<TokenHash>>) {
+    pub fn update(
+        &self,
+        tokens: &Tokens,
+        is_ready: bool,
+        only_revoked: Option<&VecDeque<TokenHash>>,
+        revoked_at_sea: Vec<TokenHash>,
+    ) {
         let mut known = self.lock();
-        known.is_ready = is_ready;
+        (known.is_ready, known.revoked_at_sea) = (is_ready, revoked_at_sea);
         if known.only_revoked.as_ref() != only_revoked {
             known.only_revoked = only_revoked.cloned();
         }
@@ -73,7 +80,7 @@ impl Access {
     pub fn token(&self, hash: &TokenHash) -> Result<Token, Denied> {
         let known = self.lock();
         match known.tokens.as_ref().filter(|_| known.is_ready).ok_or(Denied::NotReady)?.get(hash) {
-            Some(token) if !token.is_suspended => Ok(token.clone()),
+            Some(token) if !token.is_suspended && !known.revoked_at_sea.contains(hash) => Ok(token.clone()),
             None if known.only_revoked.as_ref().is_some_and(|it| !it.contains(hash)) => Err(Denied::NotReady),
             _ => Err(Denied::UnknownToken),
         }
@@ -145,7 +152,7 @@ mod tests {
         let tokens = Tokens::from([(hashes[0].clone(), token(false)), (hashes[1].clone(), token(true))]);
         let statuses = |is_ready, only_revoked| {
             let access = Access::default();
-            access.update(&tokens, is_ready, only_revoked);
+            access.update(&tokens, is_ready, only_revoked, Vec::new());
             hashes.clone().map(|hash| match access.permit(&Who::Token(hash), Some(Role::View)) {
                 Ok(_) => 200,
                 Err(Denied::NotReady) => 503,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use driftnet_node::Unconfirmed;
 use driftnet_release::TrackName;
-use driftnet_shore::{Order, Role};
+use driftnet_shore::{AuditAction, Order, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::{
     ToSchema,
@@ -61,6 +61,10 @@ pub struct Revoked {
     pub revoked: String,
     /// The shores that have not said that they heard of it. They may honour the token until they do.
     pub out_of_touch: Vec<String>,
+    /// The shore is cut off, and has not heard of the name. It revokes whichever token has it, if any does.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub is_unknown: bool,
 }
 
 fn role_schema() -> ObjectBuilder {
@@ -94,9 +98,17 @@ pub fn list(shore: &Client) -> Result<Marked<Tokens>> {
 }
 
 pub fn revoke(shore: &Client, name: String) -> Result<Revoked> {
-    let shores = shore.on_track(TrackName::DEFAULT).order(Order::RevokeToken(name.clone()))?.shores;
-    let unheard = shores.into_iter().filter(|it| !it.is_here && !it.has_revoked.contains(&name));
-    Ok(Revoked { out_of_touch: unheard.map(|it| it.name).collect(), revoked: name })
+    let fleet = shore.on_track(TrackName::DEFAULT).order(Order::RevokeToken(name.clone()))?;
+    let is_unknown = fleet.audit.iter().rev().find_map(|entry| match &entry.action {
+        AuditAction::TokenRevoked { name: revoked, hashes } if *revoked == name => Some(hashes.is_empty()),
+        _ => None,
+    });
+    let unheard = fleet.shores.into_iter().filter(|it| !it.is_here && !it.has_revoked.contains(&name));
+    Ok(Revoked {
+        out_of_touch: unheard.map(|it| it.name).collect(),
+        is_unknown: is_unknown == Some(true),
+        revoked: name,
+    })
 }
 
 impl fmt::Display for Tokens {

@@ -41,9 +41,9 @@ impl Operator {
 
     /// Call at each turn of the loop, since another shore may have made or revoked a token.
     pub fn share_tokens(&self, node: &Station) {
-        node.tokens()
-            .into_iter()
-            .for_each(|tokens| self.access.update(tokens, node.takes_tokens(), node.revoked_if_cut_off()));
+        node.tokens().into_iter().for_each(|tokens| {
+            self.access.update(tokens, node.takes_tokens(), node.revoked_if_cut_off(), node.revoked_at_sea())
+        });
         self.access.set_awaited_witnesses(node.awaited_witnesses());
     }
 

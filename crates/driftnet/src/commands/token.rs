@@ -61,6 +61,12 @@ impl Token {
             Self::Revoke { name, .. } => {
                 let revoked = revoke(&shore, name)?;
                 super::stage::warn_unless_witnessed(&shore);
+                if revoked.is_unknown {
+                    warn(format_args!(
+                        "Warning: this shore is cut off, and knows no token of that name. Check the spelling with \
+                         `driftnet token list` at another shore."
+                    ));
+                }
                 if !revoked.out_of_touch.is_empty() {
                     warn(format_args!(
                         "Warning: the token may still work at these shores, which have not said that they heard of this: {}. \

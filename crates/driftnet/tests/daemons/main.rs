@@ -16,6 +16,7 @@ mod a_boat_switches_at_a_safe_moment;
 mod a_client_finds_a_shore;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
+mod a_cut_off_shore_takes_the_tokens_that_stand;
 mod a_cut_off_shores_dashboard_says_so;
 mod a_download_is_sound_or_says_why;
 mod a_failed_publish_leaves_nothing;

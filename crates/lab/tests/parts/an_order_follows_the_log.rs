@@ -1,13 +1,13 @@
 //! Each order is decided against the log that it will follow, and the rule of two people has no gap.
 
-use driftnet_node::{BundlePart, Ticket};
-use driftnet_release::{Content, Record, TrackName, Verified};
+use driftnet_node::{BundlePart, Ticket, wire::Message};
+use driftnet_release::{Content, Postscript, Record, TrackName, Verified};
 use driftnet_shore::*;
 
 use crate::{
     sea::plan,
     shore_alone::{fleet::*, *},
-    three_shores::{EAST, Reach, ThreeShores, WEST},
+    three_shores::{EAST, FIRST, Reach, ThreeShores, WEST},
 };
 
 const PUBLISHER: &str = "token pipeline";
@@ -214,4 +214,34 @@ fn the_hundredth_token_is_made_and_the_next_is_refused_even_if_both_come_at_once
     (1..100).for_each(|at| shore.order(make(at)).unwrap().unwrap());
     let next = behind(&mut shore, (OPERATOR, make(100)), |shore| give(shore, OPERATOR, make(101)));
     assert!(next.unwrap_err().contains("100 tokens"));
+}
+
+#[test]
+fn the_boats_name_sixteen_revocations_to_a_cut_off_shore_and_no_more() {
+    let mut coast = ThreeShores::new();
+    let caller = |at: usize| Caller { name: format!("token {at}"), token: Some(TokenHash(at.to_string())) };
+    for at in 0..=Postscript::MOST_REVOCATIONS + 1 {
+        coast.order(
+            FIRST,
+            Order::MakeToken { name: at.to_string(), role: Role::Release, hash: caller(at).token.unwrap() },
+        );
+    }
+    coast.wait(2);
+    coast.set_reach(EAST, Reach::Nothing);
+    for count in 1..=Postscript::MOST_REVOCATIONS + 1 {
+        coast.order(FIRST, Order::RevokeToken(count.to_string()));
+        coast.wait(2);
+        let [first, _, east] = &mut coast.shores;
+        east.receive(Message::Checkpoint(first.node.signed_checkpoint().unwrap().clone()));
+        assert!(!east.node.takes_tokens(), "no boat has named the last one yet");
+        east.receive(Message::Postscript(first.node.signed_postscript().unwrap().clone()));
+        assert_eq!(east.node.takes_tokens(), count <= Postscript::MOST_REVOCATIONS, "after {count}");
+        if east.node.takes_tokens() {
+            assert_eq!(east.node.revoked_at_sea().len(), count);
+            let ticket =
+                east.node.order_as(east.time(), TrackName::DEFAULT, Order::Abort(NEW), Some(caller(count)));
+            east.carry_out();
+            assert!(answer(east, ticket).unwrap_err().contains("revoked"));
+        }
+    }
 }

@@ -12,6 +12,8 @@
 //! Two copies of shore cannot restore each other for ever. A restore is no order, so it brings no checkpoint. And while a
 //! shore hears the other, it only refuses what needs proof.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use driftnet_base::Time;
 use driftnet_release::{Checkpoint, ListKey};
@@ -23,6 +25,7 @@ use crate::{
     context::Context,
     findings::Unproven,
     log::{AuditAction, Entry, Revision},
+    orders::TokenHash,
 };
 
 /// How the log stood to the newest checkpoint when either last changed.
@@ -37,6 +40,9 @@ pub(super) struct Comparison {
     /// It is not, and the restore under way explains that.
     is_excused: bool,
     lacks_a_revocation: bool,
+    /// If it does: the tokens that are revoked, if this postscript names them all.
+    revoked_at_sea: Option<BTreeSet<TokenHash>>,
+    postscript: Option<Bytes>,
     has_later_orders: bool,
     /// One of several shores has read all of their log since, and still lacks the entry.
     is_lost: bool,
@@ -67,7 +73,7 @@ impl Recovery {
         self.compare_with_displaced(cx);
         let (last, signed) = (&self.comparison, cx.node.signed_checkpoint());
         let is_new = last.of.1.as_ref() != signed;
-        if !is_new && last.of.0 == cx.revision() {
+        if !is_new && last.of.0 == cx.revision() && last.postscript.as_ref() == cx.node.signed_postscript() {
             return;
         }
         let newest = cx.node.checkpoint();
@@ -77,13 +83,16 @@ impl Recovery {
             && newest.is_some_and(|it| is_catching_up_with(cx, it))
             && (was_excused || !self.has_lifted_a_caution_unheard(cx));
         let lacking = newest.filter(|_| !is_in_log && !is_excused);
+        let lacks_a_revocation = lacking.and_then(|it| it.last_revocation).is_some_and(|it| !cx.log.has(it));
         self.comparison = Comparison {
             of: (cx.revision(), signed.cloned()),
             heard_at: if is_new { cx.now } else { last.heard_at },
             is_in_log,
             lacks_an_entry: lacking.is_some(),
             is_excused,
-            lacks_a_revocation: lacking.and_then(|it| it.last_revocation).is_some_and(|it| !cx.log.has(it)),
+            lacks_a_revocation,
+            revoked_at_sea: lacks_a_revocation.then(|| postscripts::revoked_at_sea(cx)).flatten(),
+            postscript: cx.node.signed_postscript().cloned(),
             has_later_orders: cx.log.has_orders_after(newest.and_then(|it| it.last_entry)),
             is_lost: last.is_lost && lacking.is_some(),
         };
@@ -136,8 +145,14 @@ impl Recovery {
             .then_some(Unproven::Overtaken)
     }
 
+    /// Whether one of several shores has heard of a revocation, and cannot tell of which token.
     pub fn lacks_a_revocation(&self, cx: &Context) -> bool {
-        !cx.stands_alone() && self.comparison.lacks_a_revocation
+        !cx.stands_alone() && self.comparison.lacks_a_revocation && self.comparison.revoked_at_sea.is_none()
+    }
+
+    /// The tokens that the log has as valid, and that the boats say are revoked.
+    pub fn revoked_at_sea(&self) -> impl Iterator<Item = &TokenHash> {
+        self.comparison.revoked_at_sea.iter().flatten()
     }
 
     /// Whether an old copy of this shore's disks would be found out, as far as a boat has said.

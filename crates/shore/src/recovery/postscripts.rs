@@ -2,12 +2,15 @@
 //!
 //! A postscript can only make shore more cautious, since a thief of the rollout key can sign one too.
 
+use std::collections::BTreeSet;
+
 use driftnet_release::{Checkpoint, Hash, Postscript, Revocation};
 
 use super::{Recovery, lost_plans::name_of_plan};
 use crate::{
     context::Context,
     log::{AuditAction, Entry},
+    orders::TokenHash,
 };
 
 pub(super) fn postscript_to(cx: &Context, recovery: &Recovery, checkpoint: &Checkpoint) -> Postscript {
@@ -81,19 +84,18 @@ pub(crate) fn lost_order(cx: &Context) -> Option<AuditAction> {
     is_lost.then_some(AuditAction::TwoPeople { is_required: true })
 }
 
-impl Recovery {
-    /// Whether the boats say that a token of this name was revoked, by an entry that the log lacks. `None` if they do not
-    /// name every revocation that it lacks.
-    #[allow(dead_code, reason = "a cut-off shore does not ask yet")]
-    pub fn is_revoked_at_sea(&self, cx: &Context, name: &str) -> Option<bool> {
-        let postscript = cx.node.postscript()?;
-        let lacking = || postscript.revocations.iter().filter(|it| !cx.log.has_named(it.entry));
-        if lacking().any(|it| it.token == name_of_token(name)) {
-            return Some(true);
-        }
-        let last = cx.node.checkpoint()?.last_revocation;
-        let names_the_last =
-            last.is_none_or(|it| cx.log.has(it) || lacking().any(|named| named.entry == it.name));
-        (names_the_last && postscript.listed_after.is_none_or(|it| cx.log.has(it))).then_some(false)
-    }
+/// The tokens that the boats say were revoked, by entries that the log lacks. `None` if they do not name every revocation
+/// that it lacks.
+pub(super) fn revoked_at_sea(cx: &Context) -> Option<BTreeSet<TokenHash>> {
+    let postscript = cx.node.postscript()?;
+    let lacking = Vec::from_iter(postscript.revocations.iter().filter(|it| !cx.log.has_named(it.entry)));
+    let last = cx.node.checkpoint()?.last_revocation;
+    let names_the_last =
+        last.is_none_or(|it| cx.log.has(it) || lacking.iter().any(|named| named.entry == it.name));
+    let revoked = cx.state.tokens.valid.iter().filter(|(_, token)| {
+        let name = name_of_token(&token.name);
+        lacking.iter().any(|it| it.token == name)
+    });
+    (names_the_last && postscript.listed_after.is_none_or(|it| cx.log.has(it)))
+        .then(|| revoked.map(|(hash, _)| hash.clone()).collect())
 }

@@ -215,6 +215,10 @@ impl Shore {
         self.follow_tracks();
         self.desk.check_caller(&self.cx, ticket)?;
         let caller = self.desk.caller(ticket).cloned();
+        let token = caller.as_ref().and_then(|it| it.token.as_ref());
+        if self.recovery.revoked_at_sea().any(|it| Some(it) == token) {
+            return Err(Refusal::TokenRevoked);
+        }
         let giver =
             Giver { caller: caller.as_ref(), may_miss_a_pause: self.recovery.unsure_of(name).is_some() };
         approval::check(self.tracks[name].facts(&self.cx), self.desk.queue.get(ticket), giver)?;

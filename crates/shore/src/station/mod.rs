@@ -163,6 +163,12 @@ impl Station {
         (!cluster?.has_majority(cx.now)).then_some(&cx.state.tokens.revoked)
     }
 
+    /// Those of its [tokens](Self::tokens) that the boats say are revoked, by entries that this shore has yet to read.
+    pub fn revoked_at_sea(&self) -> Vec<TokenHash> {
+        let Self::Shore(shore) = self else { return Vec::new() };
+        shore.proof().recovery.revoked_at_sea().cloned().collect()
+    }
+
     /// Whether any token may be accepted. One of several shores must first have read their log.
     pub fn takes_tokens(&self) -> bool {
         matches!(self, Self::Shore(shore) if shore.proof().knows_of_revocations())
