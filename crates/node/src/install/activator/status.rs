@@ -64,6 +64,11 @@ impl Activator {
         self.refuses_any() || self.is_unreachable
     }
 
+    /// Whether an older version has failed to load for over a minute, or no command can load one.
+    pub fn cannot_fall_back(&self) -> bool {
+        self.lacks_activate_folder || self.running().is_none() && self.waits.failures >= LASTING_FAILURES
+    }
+
     pub fn refuses(&self, release: &Release) -> bool {
         self.refuses == Some(release.version)
     }
@@ -96,6 +101,11 @@ impl Activator {
 
     pub fn is_loading(&self) -> bool {
         self.change.as_ref().is_some_and(|change| matches!(change.step, Step::Activate { .. } | Step::Mark))
+    }
+
+    /// Whether this run of the daemon has given the detector a version, with whatever answer.
+    pub fn has_ended_a_change(&self) -> bool {
+        self.chosen.is_some()
     }
 
     /// Whether this run of the daemon has begun to give the detector a version.
