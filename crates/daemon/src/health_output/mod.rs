@@ -8,17 +8,20 @@
 //! | Pairs, on one line or several. A score may follow them | `score=0.93 latency_ms=41` |
 //! | A JSON object | `{"score": 0.93, "latency_ms": 41}` |
 //!
-//! The module `score` says which value counts if there are several.
+//! The module `score` says which value counts if there are several, and `subject` says whose each value is. The time that
+//! a parse takes grows only in step with the output, but it is still too long for the protocol loop.
 
 mod json;
 mod score;
+mod subject;
 
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use driftnet_release::verdict::Metric;
 use regex::Regex;
 
-use self::score::{Ending, Unclear};
+use self::score::{Ending, Unclear, Value};
+use crate::supervisor::MOST_PRINTED;
 
 /// The metric that a bare number stands for.
 const SCORE: &str = Metric::SCORE;
@@ -26,9 +29,9 @@ const SCORE: &str = Metric::SCORE;
 const QUOTED: usize = 32;
 /// A label with one of these in it is a message.
 const TROUBLE: [&str; 6] = ["error", "exception", "exit", "fail", "fatal", "warn"];
-/// A value with such a name says which part of the model, or of its input, a score is of.
-const PARTS: [&str; 5] = ["camera", "category", "class", "label", "sensor"];
 
+static WORD: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"[\w.%+/@-]+(?:,[0-9][\w.%]*)*").expect("the pattern is valid"));
 /// What sets a terminal's colour or moves its cursor.
 static ESCAPE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\x1b(?:\[[0-?]*[@-~]|\(B)").expect("the pattern is valid"));
@@ -39,8 +42,10 @@ pub struct HealthOutput {
     /// Each metric that was named, with its value as it was printed.
     values: BTreeMap<String, String>,
     score_is_a_copy: bool,
-    /// Why there is no score, if that is not for lack of one.
-    doubt: Option<String>,
+    /// Why a metric has no value, if that is not for lack of one.
+    doubts: BTreeMap<String, String>,
+    /// The values that could be read.
+    metrics: BTreeMap<String, f64>,
     last_line: String,
 }
 
@@ -49,55 +54,84 @@ impl HealthOutput {
         let plain = ESCAPE.replace_all(printed, "");
         let text = plain.trim_start_matches('\u{feff}').trim_end();
         let last_line = text.trim_start().rsplit(['\n', '\r']).next().unwrap_or_default().to_owned();
-        if let Some(values) = json::members(text) {
-            let mut output = Self { values, last_line, ..Self::default() };
-            if let Some(rival) = json::rival_score(text, &output.values) {
-                output.refuse(&Unclear(&rival, &output.values[SCORE].clone()));
-            }
-            return output;
-        }
         let text = text.replace(" %", "%").replace("\u{a0}%", "%");
-        let (mut output, ending) = trailing_words(&text);
-        output.last_line = last_line;
-        if output.values.is_empty() {
-            output.doubt = json::defect(printed.trim_start_matches('\u{feff}'));
+        let (flat, object) = json::flatten(&text);
+        let (mut output, ending) = match object {
+            Some(values) => (Self { values, ..Self::default() }, None),
+            None => {
+                let (output, ending) = trailing_words(&text);
+                (output, Some(ending))
+            }
+        };
+        let may_be_broken = ending.is_some() && output.values.is_empty();
+        if let Some(defect) =
+            may_be_broken.then(|| json::defect(printed.trim_start_matches('\u{feff}'))).flatten()
+        {
+            output.doubts.insert(SCORE.to_owned(), defect);
+        } else {
+            let (values, is_whole) = (score::values(&flat), printed.len() < MOST_PRINTED);
+            if let Some(ending) = ending.or(output.values.contains_key(SCORE).then_some(Ending::Pair)) {
+                output.settle_score(&values, ending, is_whole);
+            }
+            output.settle_other_metrics(&values, is_whole);
         }
-        if output.doubt.is_none() {
-            output.settle_score(&text, ending);
-        }
-        output
+        let metrics =
+            output.values.keys().filter_map(|name| Some((name.clone(), output.read(name).ok()?))).collect();
+        Self { metrics, last_line, ..output }
     }
 
-    fn settle_score(&mut self, text: &str, ending: Ending) {
-        match score::choose(text, ending) {
+    fn settle_score(&mut self, values: &[Value], ending: Ending, is_whole: bool) {
+        match score::choose(values, ending, is_whole) {
             Ok(None) => return,
             Ok(Some(score)) => _ = self.values.insert(SCORE.to_owned(), score.to_owned()),
-            Err(unclear) => self.refuse(&unclear),
+            Err(unclear) => self.refuse(SCORE, &unclear),
         }
         self.score_is_a_copy = false;
     }
 
-    fn refuse(&mut self, Unclear(one, other): &Unclear) {
-        self.values.remove(SCORE);
-        self.doubt = Some(format!("the score could be \"{one:.16}\" or \"{other:.16}\""));
+    /// A rollout can watch any metric, so one camera's `recall` must not hide another's either.
+    fn settle_other_metrics(&mut self, values: &[Value], is_whole: bool) {
+        let mut readings = BTreeMap::<_, Vec<_>>::new();
+        let is_given = |it: &&Value| it.is_tied && it.label != SCORE && self.values.contains_key(it.label);
+        values.iter().filter(is_given).for_each(|it| readings.entry(it.label).or_default().push(it));
+        for (name, readings) in readings {
+            let last = readings.last().expect("each list has a reading");
+            if let Some(unclear) =
+                last.number.and_then(|_| score::rival(last, readings.iter().copied(), is_whole))
+            {
+                self.refuse(name, &unclear);
+            }
+        }
+    }
+
+    fn refuse(&mut self, name: &str, unclear: &Unclear) {
+        self.values.remove(name);
+        let why = match unclear {
+            Unclear::Rivals(one, other) => {
+                format!("the {name:.32} could be \"{one:.16}\" or \"{other:.16}\"")
+            }
+            Unclear::TooLong => {
+                format!("over {} KiB is too long to search for the {name:.32}", MOST_PRINTED >> 10)
+            }
+        };
+        self.doubts.insert(name.to_owned(), why);
     }
 
     /// What the node is told: the metrics, and a mark if the score only repeats the other.
-    pub fn sample(&self) -> BTreeMap<String, f64> {
-        let mark = self.score_is_a_copy.then(|| (Metric::SCORE_IS_A_COPY.to_owned(), 1.0));
-        self.metrics().into_iter().chain(mark).collect()
+    pub fn sample(&self) -> Vec<(&str, f64)> {
+        let mark = self.score_is_a_copy.then_some((Metric::SCORE_IS_A_COPY, 1.0));
+        self.metrics.iter().map(|(name, &value)| (name.as_str(), value)).chain(mark).collect()
     }
 
-    /// The metrics that could be read.
-    pub fn metrics(&self) -> BTreeMap<String, f64> {
-        self.values.keys().filter_map(|name| Some((name.clone(), self.read(name).ok()?))).collect()
+    pub fn metrics(&self) -> &BTreeMap<String, f64> {
+        &self.metrics
     }
 
     /// Why the first of the `wanted` metrics that cannot be read has no value. Where nothing is wanted by name, the
     /// output must still give some metric, and no `score` that is unreadable.
     pub fn complaint<'a>(&self, wanted: impl IntoIterator<Item = &'a str>) -> Option<String> {
         let needs_a_score =
-            self.values.contains_key(SCORE) || self.doubt.is_some() || self.metrics().is_empty();
+            self.values.contains_key(SCORE) || self.doubts.contains_key(SCORE) || self.metrics.is_empty();
         let mut wanted: Vec<_> = wanted.into_iter().collect();
         if wanted.is_empty() && needs_a_score {
             wanted.push(SCORE);
@@ -107,8 +141,10 @@ impl HealthOutput {
 
     fn read(&self, name: &str) -> Result<f64, String> {
         let Some(printed) = self.values.get(name) else {
-            return Err(match (&self.doubt, self.last_line.as_str()) {
-                (Some(doubt), _) if name == SCORE || self.values.is_empty() => doubt.clone(),
+            let doubt =
+                self.doubts.get(name).or(self.doubts.values().next().filter(|_| self.values.is_empty()));
+            return Err(match (doubt, self.last_line.as_str()) {
+                (Some(doubt), _) => doubt.clone(),
                 (_, "") => "it printed nothing".to_owned(),
                 (_, line) => format!("no {name} in {}", quote(line)),
             });
@@ -170,11 +206,6 @@ fn introduces_a_score(before: &[&str]) -> bool {
 fn is_trouble(text: &str) -> bool {
     let text = text.to_lowercase();
     TROUBLE.iter().any(|word| text.contains(word))
-}
-
-/// As `class` and `class_id` do.
-fn names_a_part(name: &str) -> bool {
-    name.split(['_', '-']).next().is_some_and(|word| PARTS.iter().any(|it| it.eq_ignore_ascii_case(word)))
 }
 
 fn is_fraction(number: &str) -> bool {

@@ -2,27 +2,25 @@
 //!
 //! | The output ends in | The score is | It is unclear if |
 //! |---|---|---|
-//! | A value named `score` | That value | Another is on its line, or is the score of something else |
+//! | A value named `score` | That value | |
 //! | A bare number | That number | The report that it ends has named another |
 //! | A number with another label | A value named `score`, or else that number | Some other value could be meant as well |
 //! | Anything else | A value named `score`, if only labelled values follow it | |
+//!
+//! Whatever the ending, a score is unclear if [another subject has a different one](rival).
 
-use std::sync::LazyLock;
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use regex::Regex;
 
-use super::{SCORE, is_fraction, is_trouble, names_a_part, number};
+use super::{
+    SCORE, WORD, is_fraction, is_trouble, number,
+    subject::{LOG_LEVELS, Outline, Subject},
+};
 
-/// These say nothing of what a value on their line is.
-const LOG_LEVELS: [&str; 3] = ["debug", "info", "notice"];
 /// What programs print for a figure that they could not work out.
 const NO_NUMBER: [&str; 6] = ["-nan", "inf", "n/a", "nan", "none", "null"];
 
-static WORD: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"[\w.%+/@-]+(?:,[0-9][\w.%]*)*").expect("the pattern is valid"));
-static TITLE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^(?:[^:=]+:|\[[^\]]+\]|(?:#+|==+|--+) *\w.*)\s*$").expect("the pattern is valid")
-});
 static FIELD_END: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"[\r\n;|]|,\s").expect("the pattern is valid"));
 
@@ -36,84 +34,104 @@ pub enum Ending {
     NoScore,
 }
 
-/// The values that could both be the score, as they were printed.
-pub struct Unclear<'a>(pub &'a str, pub &'a str);
+pub enum Unclear<'a> {
+    /// The values that could both be meant, as they were printed.
+    Rivals(&'a str, &'a str),
+    /// A rival could be in the part of the output that was not kept.
+    TooLong,
+}
 
 /// A word, seen as the value of the word before it.
 #[derive(Clone, Copy)]
-struct Value<'a> {
+pub struct Value<'a> {
     printed: &'a str,
-    label: &'a str,
+    pub number: Option<f64>,
+    pub label: &'a str,
     /// Whether a colon or an equals sign ties it to its label.
-    is_tied: bool,
+    pub is_tied: bool,
     line: usize,
-    /// The line that its own is indented under, or else the title above it, if any.
-    heading: &'a str,
+    subject: Subject,
     /// The text before its label on its line, and all the text after it.
     before: &'a str,
     after: &'a str,
 }
 
-/// Returns the score if that is not simply the ending's.
-pub fn choose(text: &str, ending: Ending) -> Result<Option<&str>, Unclear<'_>> {
-    let values = values(text);
-    let named: Vec<_> = values.iter().filter(|value| value.is_named_score()).collect();
+/// Returns the score if that is not simply the ending's. The output `is_whole` unless it has lost its start.
+pub fn choose<'a>(
+    values: &[Value<'a>],
+    ending: Ending,
+    is_whole: bool,
+) -> Result<Option<&'a str>, Unclear<'a>> {
     let Some(last) = values.last() else { return Ok(None) };
-    let Some(&score) = named.last() else {
-        let is_rival = |other: &&Value| other.may_be_a_score() && !other.is_earlier_reading_of(last);
-        let rival = values.iter().rev().skip(1).filter(|it| it.differs_from(last)).find(is_rival);
-        return rival.filter(|_| ending == Ending::Label).map_or(Ok(None), |it| Err(it.against(last)));
-    };
-    let is_in_report = score.line == last.line || score.before.trim().is_empty();
-    let wins = match ending {
-        Ending::Pair => None,
-        Ending::Label if std::ptr::eq(score, last) => None,
-        Ending::Label if score.subject().is_empty() && are_fields(score.after) => Some(score.printed),
-        Ending::Label => return if score.differs_from(last) { Err(score.against(last)) } else { Ok(None) },
-        Ending::Bare => {
+    let named = values.iter().rfind(|value| value.is_named_score());
+    let is_in_report = |score: &Value| score.line == last.line || score.before.trim().is_empty();
+    let score = match (ending, named) {
+        (Ending::Pair, Some(score)) => score,
+        (Ending::Bare, Some(score)) => {
             let between = score.after.strip_suffix(last.printed).unwrap_or_default();
-            let is_rival = is_in_report && score.may_be_a_score() && are_fields(between);
-            return if is_rival && score.differs_from(last) { Err(score.against(last)) } else { Ok(None) };
+            if is_in_report(score)
+                && score.may_be_a_score()
+                && are_fields(between)
+                && score.differs_from(last)
+            {
+                return Err(score.against(last));
+            }
+            last
         }
-        Ending::NoScore if is_in_report && !is_trouble(score.before) && are_fields(score.after) => {
-            Some(score.printed)
+        (Ending::Bare, None) => last,
+        (Ending::Label, Some(score)) if std::ptr::eq(score, last) => last,
+        (Ending::Label, Some(score)) if score.is_unqualified() && are_fields(score.after) => score,
+        (Ending::Label, Some(score)) if score.differs_from(last) => return Err(score.against(last)),
+        (Ending::Label, Some(_)) => last,
+        (Ending::Label, None) if !is_whole => return Err(Unclear::TooLong),
+        (Ending::Label, None) => {
+            let is_rival = |other: &&Value| other.may_be_a_score() && !other.is_earlier_reading_of(last);
+            let rival = values.iter().filter(|it| it.differs_from(last)).rfind(is_rival);
+            return rival.map_or(Ok(None), |it| Err(it.against(last)));
         }
-        Ending::NoScore => return Ok(None),
+        (Ending::NoScore, Some(score))
+            if is_in_report(score) && !is_trouble(score.before) && are_fields(score.after) =>
+        {
+            score
+        }
+        (Ending::NoScore | Ending::Pair, _) => return Ok(None),
     };
-    // A log may give the score again and again, and then the last counts.
-    let subject = score.subject();
-    // But it may be of a part of the model if it has a setting that the other lacks.
-    let (setting, is_singled_out) =
-        (score.setting(), !score.heading.is_empty() || score.tags().next().is_some());
-    let is_rival = |other: &&&Value| match (other.subject(), ending) {
-        _ if other.line == score.line => true,
-        (theirs, _) if theirs == subject => !setting.is_empty() && other.setting() != setting,
-        _ if is_singled_out => true,
-        (theirs, Ending::Pair) => theirs.is_empty(),
-        _ => !subject.is_empty(),
-    };
-    let mut others = named.iter().filter(|other| other.may_be_a_score() && other.differs_from(score));
-    others.rfind(is_rival).map_or(Ok(wins), |other| Err(other.against(score)))
+    let is_a_reading = |it: &&Value| it.may_be_a_score() && (it.is_named_score() || it.stands_alone());
+    let readings = values.iter().filter(is_a_reading);
+    let is_the_endings = ending == Ending::Pair || std::ptr::eq(score, last);
+    rival(score, readings, is_whole).map_or(Ok((!is_the_endings).then_some(score.printed)), Err)
+}
+
+/// Why the `chosen` one of a metric's `readings` cannot stand for them all. A later reading of a subject replaces an
+/// earlier one, unless they share a line.
+pub fn rival<'a, 'v>(
+    chosen: &Value<'a>,
+    readings: impl Iterator<Item = &'v Value<'a>>,
+    is_whole: bool,
+) -> Option<Unclear<'a>>
+where
+    'a: 'v,
+{
+    let mut latest = BTreeMap::new();
+    for reading in readings {
+        if reading.line == chosen.line && reading.differs_from(chosen) {
+            return Some(reading.against(chosen));
+        }
+        latest.insert(reading.subject, reading);
+    }
+    let is_replaced =
+        |other: &Value| other.subject == chosen.subject || chosen.subject.sums_up(other.subject);
+    let rivals = latest.into_values().filter(|other| other.differs_from(chosen) && !is_replaced(other));
+    let may_be_unseen = !is_whole && !chosen.subject.is_the_whole_model();
+    let rival = rivals.max_by_key(|other| other.line).map(|other| other.against(chosen));
+    rival.or(may_be_unseen.then_some(Unclear::TooLong))
 }
 
 /// A label that ends its line gets an empty value, as a shell prints for a variable that is not set.
-fn values(text: &str) -> Vec<Value<'_>> {
-    let (mut values, mut start) = (Vec::new(), 0);
-    let (mut headings, indent) = (Vec::new(), |line: &str| line.len() - line.trim_start().len());
-    // A title heads what follows it, unless that is indented, when it heads only the indented lines.
-    let mut title = "";
+pub fn values(text: &str) -> Vec<Value<'_>> {
+    let (mut values, mut start, mut outline) = (Vec::new(), 0, Outline::default());
     for (line, content) in text.split(['\n', '\r']).enumerate() {
-        if !content.trim().is_empty() {
-            if headings.last().is_some_and(|&(depth, above)| above == title && depth < indent(content)) {
-                title = "";
-            }
-            if indent(content) == 0 && TITLE.is_match(content) {
-                title = content;
-            }
-            headings.truncate(headings.partition_point(|&(depth, _)| depth < indent(content)));
-            headings.push((indent(content), content));
-        }
-        let heading = headings.iter().nth_back(1).map_or(title, |&(_, heading)| heading);
+        let subject = outline.subject_of(content);
         let mut label = 0..0;
         let end = content.trim_end().ends_with([':', '=']).then_some(content.len()..content.len());
         for word in WORD.find_iter(content).map(|word| word.range()).chain(end) {
@@ -125,7 +143,8 @@ fn values(text: &str) -> Vec<Value<'_>> {
                 label: name,
                 is_tied: gap.contains([':', '=']),
                 line,
-                heading,
+                subject,
+                number: number(printed),
                 before: &content[..label.start],
                 after: &text[start + word.end..],
             }));
@@ -151,19 +170,15 @@ fn are_fields(text: &str) -> bool {
     })
 }
 
-fn has_a_digit(word: &str) -> bool {
-    word.contains(|it: char| it.is_ascii_digit())
-}
-
 impl<'a> Value<'a> {
     fn is_named_score(&self) -> bool {
-        self.label.eq_ignore_ascii_case(SCORE) && (self.is_tied || number(self.printed).is_some())
+        self.label.eq_ignore_ascii_case(SCORE) && (self.is_tied || self.number.is_some())
     }
 
     /// Prose has many a 0 and 1, so those count only as the value of a label, or at the start of a line.
     fn may_be_a_score(&self) -> bool {
         let is_given = self.is_tied || self.label.is_empty() || self.after.starts_with(['\n', '\r']);
-        match number(self.printed) {
+        match self.number {
             _ if is_trouble(self.label) => false,
             Some(_) if self.is_named_score() => true,
             Some(value) => (0.0..=1.0).contains(&value) && (is_given || is_fraction(self.printed)),
@@ -172,43 +187,29 @@ impl<'a> Value<'a> {
     }
 
     fn differs_from(&self, other: &Self) -> bool {
-        number(self.printed) != number(other.printed)
+        self.number != other.number
     }
 
     fn is_earlier_reading_of(&self, later: &Self) -> bool {
-        self.line < later.line && self.label == later.label && self.subject() == later.subject()
+        self.line < later.line && self.label == later.label && self.subject == later.subject
     }
 
-    /// The words that say whose value it is, as in `rear camera score: 0.9`. They go back to the last value or comma.
-    fn subject(&self) -> Vec<String> {
-        let words = self.before.rsplit([',', ';', '|', '{']).next().unwrap_or_default().split_whitespace();
-        (words.rev().take_while(|word| !word.contains('=')))
-            .map(|word| word.trim_matches(|it: char| !it.is_alphanumeric()).to_lowercase())
-            .take_while(|word| !word.starts_with(|it: char| it.is_ascii_digit()))
-            .filter(|word| !word.is_empty() && !LOG_LEVELS.contains(&word.as_str()))
-            .collect()
+    fn stands_alone(&self) -> bool {
+        self.label.is_empty() && (self.after.is_empty() || self.after.starts_with(['\n', '\r']))
     }
 
-    /// The pairs on its line whose values are words, such as `mode=night`, or that name a part, such as `class=3`.
-    fn tags(&self) -> impl Iterator<Item = &'a str> {
-        let rest_of_line = self.after.split(['\n', '\r']).next().unwrap_or_default();
-        let is_tag = |word: &&str| {
-            word.split_once('=').is_some_and(|(name, value)| {
-                names_a_part(name) || value.contains(char::is_alphabetic) && !has_a_digit(value)
-            })
-        };
-        self.before.split_whitespace().chain(rest_of_line.split_whitespace()).filter(is_tag)
-    }
-
-    /// Its heading, the words before it and its tags. What changes from line to line of a log is blanked.
-    fn setting(&self) -> Vec<&'a str> {
-        let words = [self.heading, self.before].into_iter().flat_map(|text| WORD.find_iter(text));
-        let changes =
-            |word: &str| has_a_digit(word) || LOG_LEVELS.iter().any(|it| it.eq_ignore_ascii_case(word));
-        words.map(|word| if changes(word.as_str()) { "" } else { word.as_str() }).chain(self.tags()).collect()
+    /// Whether no word just before its label narrows that, as `best` does in `best score: 0.9`.
+    fn is_unqualified(&self) -> bool {
+        let field = self.before.rsplit([',', ';', '|', '{']).next().unwrap_or_default();
+        field.split_whitespace().next_back().is_none_or(|word| {
+            let bare = word.trim_matches(|it: char| !it.is_alphanumeric()).to_lowercase();
+            word.contains('=')
+                || !bare.starts_with(char::is_alphabetic)
+                || LOG_LEVELS.contains(&bare.as_str())
+        })
     }
 
     fn against(&self, later: &Self) -> Unclear<'a> {
-        Unclear(self.printed, later.printed)
+        Unclear::Rivals(self.printed, later.printed)
     }
 }

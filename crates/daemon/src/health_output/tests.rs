@@ -1,13 +1,14 @@
 use super::*;
 
 fn metrics(printed: &str) -> Vec<(String, f64)> {
-    HealthOutput::parse(printed).metrics().into_iter().collect()
+    HealthOutput::parse(printed).metrics().clone().into_iter().collect()
 }
 
 #[test]
 fn only_a_copied_score_is_marked() {
     for printed in ["miss_rate = 0.2", "score = 0.2", "score=0.2 miss_rate=0.2", "miss_rate=0.2 0.2", "0.2"] {
-        let is_marked = HealthOutput::parse(printed).sample().contains_key(Metric::SCORE_IS_A_COPY);
+        let is_marked =
+            HealthOutput::parse(printed).sample().iter().any(|it| it.0 == Metric::SCORE_IS_A_COPY);
         assert_eq!(is_marked, printed == "miss_rate = 0.2", "{printed:?}");
     }
 }
@@ -28,6 +29,7 @@ fn a_score_is_read_however_it_is_spelled() {
         "score=0,93",
         "score = 93%",
         r#"{"score": 0.93, "model": "v2", "parts": {"score": 0.1}}"#,
+        r#"{"note": "(score: 0.1)", "buoy:score": "none", "score": 0.93}"#,
         "INFO ready\r\n{\r\n  \"score\": \"0,93\"\r\n}\r\n",
     ] {
         assert_eq!(metrics(printed), [("score".to_owned(), 0.93)], "{printed:?}");
@@ -237,13 +239,9 @@ fn a_log_may_speak_of_other_scores() {
         "class=buoy score=0.5\nscore=0.93",
         "classes:\n  buoy:\n    score: 0.5\nscore: 0.93",
         "warm-up score: 0.5\nscore: 0.93",
-        "INFO warm-up score=0.5\nINFO final score=0.93",
         "score: 0.5\n{\"score\": 0.93}",
         "results:\nscore=0.5\nscore=0.93",
         "{\"camera\": 1, \"score\": 0.5}\n{\"camera\": 1, \"score\": 0.93}",
-        "{\"score\": 0.5}\n{\"status\": \"ok\", \"classes\": 9, \"score\": 0.93}",
-        "{\"score\": 0.5}\n{\"model\": \"v2\", \"score\": 0.93}",
-        "{\"state\": \"cold\", \"score\": 0.5}\n{\"state\": \"warm\", \"score\": 0.93}",
         "12:00:00.250 loaded 1 model\nfps: 30\nerrors: 0\nrecall: 0.5\nrecall: 0.93",
     ] {
         assert_eq!(score(printed), Some(0.93), "{printed:?}");
@@ -262,5 +260,124 @@ fn a_json_object_is_read_or_its_true_defect_is_named() {
         (&end_of_a_long_one, "its JSON is over 256 KiB"),
     ] {
         assert_eq!(HealthOutput::parse(printed).complaint([]).unwrap(), complaint);
+    }
+}
+
+#[test]
+fn differing_scores_of_differing_subjects_are_refused() {
+    let forms = [
+        "WHO score=VALUE",
+        "WHO score: VALUE",
+        "WHO: score=VALUE latency_ms=41",
+        "12:00:01 INFO [WHO] score=VALUE",
+        "lens WHO score: VALUE",
+        "lens WHO recall: VALUE",
+        "lens=WHO score=VALUE",
+        "score=VALUE camera=WHO",
+        "camera=WHO\nscore=VALUE",
+        "camera: WHO\nscore: VALUE",
+        "Camera WHO\nscore=VALUE",
+        "lens WHO:\nVALUE",
+        "lens WHO:\n  results:\n    score: VALUE",
+        "- name: WHO\n  score: VALUE",
+        r#"WHO {"score": VALUE}"#,
+        r#"{"lens": "WHO", "score": VALUE}"#,
+        r#"{"score": VALUE, "source": {"id": "WHO"}}"#,
+        "{\n  \"lens\": \"WHO\",\n  \"score\": VALUE\n}",
+    ];
+    for (form, (one, other)) in
+        forms.iter().flat_map(|it| [("front", "rear"), ("1", "2")].map(|who| (it, who)))
+    {
+        let line = |who, value| form.replace("WHO", who).replace("VALUE", value) + "\n";
+        let printed = line(one, "0.2") + &line(other, "0.97").repeat(40);
+        let complaint = HealthOutput::parse(&printed).complaint([]).unwrap_or_default();
+        assert_eq!(
+            (score(&printed), &*complaint),
+            (None, r#"the score could be "0.2" or "0.97""#),
+            "{form:?} {one}"
+        );
+        let printed = line(other, "0.2") + &line(other, "0.97");
+        assert_eq!(score(&printed), Some(0.97), "{printed:?}");
+    }
+    // Nothing in these tells a stage of the run from a part of the model.
+    for printed in [
+        "INFO warm-up score=0.5\nINFO final score=0.93",
+        "{\"score\": 0.5}\n{\"status\": \"ok\", \"classes\": 9, \"score\": 0.93}",
+        "{\"score\": 0.5}\n{\"model\": \"v2\", \"score\": 0.93}",
+        "{\"state\": \"cold\", \"score\": 0.5}\n{\"state\": \"warm\", \"score\": 0.93}",
+    ] {
+        assert_eq!(score(printed), None, "{printed:?}");
+    }
+    assert_eq!(score("front score=0.2\nrear score=0.97\nfront score=0.97"), Some(0.97));
+}
+
+#[test]
+fn one_subjects_metric_does_not_hide_anothers() {
+    let output = HealthOutput::parse("front score=0.9 recall=0.2\nrear score=0.9 recall=0.97");
+    assert_eq!(output.sample(), [(SCORE, 0.9)]);
+    assert_eq!(output.complaint(["recall"]).unwrap(), r#"the recall could be "0.2" or "0.97""#);
+}
+
+#[test]
+fn the_manuals_forms_are_read_after_any_log() {
+    let logs = [
+        "warm-up score=0\n".to_owned(),
+        "Loading:\nfront score=0.2 latency_ms=900\nrear score=0.5\nready\n".to_owned(),
+        "score=0 latency_ms=900 found=3\ndone\n".to_owned(),
+        "{\"level\": \"info\", \"msg\": \"warming up\", \"score\": 0}\n".to_owned(),
+        "a line of the log\n".repeat(MOST_PRINTED / 8),
+    ];
+    for log in &logs {
+        for form in
+            ["0.93", "93%", "score=0.93 latency_ms=41 found=4", r#"{"score": 0.93, "latency_ms": 41}"#]
+        {
+            let output = HealthOutput::parse(&format!("{log}{form}\n"));
+            assert_eq!(output.metrics().get(SCORE), Some(&0.93), "{log:.80} {form}");
+            assert_eq!(output.metrics().contains_key("latency_ms"), form.contains("latency_ms"), "{log:.80}");
+        }
+    }
+}
+
+#[test]
+fn a_parts_score_is_refused_if_the_start_of_the_output_is_lost() {
+    for line in ["class=buoy score=1\n", "{\"class\": 7, \"score\": 1}\n", "buoy: 1.0\n"] {
+        let output = HealthOutput::parse(&line.repeat(MOST_PRINTED / line.len() + 1));
+        assert_eq!(
+            output.complaint([]).unwrap(),
+            "over 256 KiB is too long to search for the score",
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn the_time_of_a_parse_grows_only_in_step_with_the_output() {
+    let spent = || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        std::time::Duration::try_from(time).unwrap()
+    };
+    for (heading, line) in [
+        ("0.51, ", "score=0.#\n"),
+        ("column ", "  score=0.#\n"),
+        (".", "  score: 0.#\n"),
+        ("", "a score=0.# "),
+        ("", "m#=1 "),
+        ("", "part# recall: 0.#\n"),
+        ("", "{\"a\": "),
+        ("", "{\"class\": #, \"score\": 0.#}\n"),
+        ("", "\"\\"),
+    ] {
+        let time_for = |size: usize| {
+            let mut printed = heading.repeat(size / 2 / heading.len().max(1)) + "\n";
+            for at in 0..size / 2 / line.len() {
+                printed += &line.replace('#', &at.to_string());
+            }
+            let began = spent();
+            HealthOutput::parse(&printed);
+            spent() - began
+        };
+        let (short, long) = (time_for(MOST_PRINTED / 16), time_for(MOST_PRINTED));
+        // Work that grew with the square of the length would take 256 times as long.
+        assert!(long < short * 80, "{heading:?} {line:?}: {short:?} and {long:?}");
     }
 }

@@ -11,7 +11,7 @@
 //!   config's own, or else is put off for long enough that the boat can take another config.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fs, io,
     os::unix::net::UnixStream,
     path::PathBuf,
@@ -65,6 +65,7 @@ struct Running {
     sockets: Vec<UnixStream>,
     /// Hangs up once all of the command's processes are gone.
     ended: mpsc::Receiver<()>,
+    changes_model: bool,
 }
 
 struct HookTask {
@@ -116,6 +117,8 @@ pub struct Exit {
     serial: u64,
     /// Why the command failed, or else the end of what `health` printed.
     pub result: Result<String, Failure>,
+    /// What `health` gave, if it succeeded. The command's thread has read it, so that no output can hold up the loop.
+    pub health: Option<Box<HealthOutput>>,
 }
 
 impl HookRunner {
@@ -182,7 +185,7 @@ impl HookRunner {
                 self.serial = task.serial;
                 let stop = replaced.as_ref().unwrap_or(&self.commands).stop.clone();
                 let task = HookTask { stop, stops_first: replaced.is_some(), saving, witness, ..task };
-                self.running = Some(Running { sockets, ended });
+                self.running = Some(Running { sockets, ended, changes_model: changes_model(call.hook) });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
             }
@@ -193,11 +196,14 @@ impl HookRunner {
         }
     }
 
-    /// Waits for the command to die, or it could load a model after the boat has said that it heard its rollback.
+    /// Waits for a command that could still load a model to die, or it could do so after the boat has said that it heard
+    /// its rollback. No other command may hold up the loop.
     pub fn abort(&mut self) {
-        if let Some(Running { sockets, ended }) = self.running.take() {
+        if let Some(Running { sockets, ended, changes_model }) = self.running.take() {
             sockets.iter().for_each(hang_up);
-            let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
+            if changes_model {
+                let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
+            }
         }
     }
 
@@ -231,18 +237,11 @@ impl HookRunner {
 }
 
 impl Exit {
-    /// Reads what `health` printed, if it succeeded. Returns the metrics that it gave, and its failure, which may be
-    /// only that one of the `wanted` metrics is missing or unreadable.
-    pub fn read_health<'a>(
-        self,
-        wanted: impl IntoIterator<Item = &'a str>,
-    ) -> (BTreeMap<String, f64>, Option<Failure>) {
-        let output = match self.result {
-            Ok(printed) => HealthOutput::parse(&printed),
-            Err(failure) => return (BTreeMap::new(), Some(failure)),
-        };
+    /// The failure of `health`, which may be only that one of the `wanted` metrics is missing or unreadable.
+    pub fn failure_of_health<'a>(&self, wanted: impl IntoIterator<Item = &'a str>) -> Option<Failure> {
+        let Some(output) = &self.health else { return self.result.clone().err() };
         let complaint = output.complaint(wanted).inspect(|why| complain(&self.call, why));
-        (output.sample(), complaint.map(|line| Failure { exit_status: Some(0), line, ran: true }))
+        complaint.map(|line| Failure { exit_status: Some(0), line, ran: true })
     }
 }
 
@@ -356,7 +355,9 @@ impl HookThread {
                     let (call, serial) = (task.call.clone(), task.serial);
                     let result = self.run(task);
                     drop(alive);
-                    post.send(Input::Detector(Exit { call, serial, result }));
+                    let printed = result.as_ref().ok().filter(|_| call.hook == Hook::Health);
+                    let health = printed.map(|it| Box::new(HealthOutput::parse(it)));
+                    post.send(Input::Detector(Exit { call, serial, result, health }));
                 }
                 Err(mpsc::RecvTimeoutError::Timeout) if self.may_have_been_undone() => self.redo(post),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}

@@ -203,8 +203,8 @@ impl TrackThreads {
         let call = exit.call.clone();
         let failure = if call.hook == Hook::Health {
             let answer = self.sampler.finish(&exit);
-            let (metrics, failure) = exit.read_health(node.wanted_metrics(call.track, call.version));
-            let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
+            let failure = exit.failure_of_health(node.wanted_metrics(call.track, call.version));
+            let metrics = exit.health.as_ref().map(|output| output.sample()).unwrap_or_default();
             match answer {
                 Some(Answer::DidNotRun) => node.handle_unrunnable_sample(now, call.track),
                 _ if is_excused && metrics.is_empty() => node.handle_unrunnable_sample(now, call.track),

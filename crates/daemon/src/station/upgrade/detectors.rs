@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_host::{config::Config, no_model};
-use driftnet_node::{Activity, Hook, Node};
+use driftnet_node::{Activity, Node};
 use driftnet_release::{TrackName, verdict::Metric};
 
 use super::model_tracks;
-use crate::{health_output::HealthOutput, station::detector::Exit};
+use crate::station::detector::Exit;
 
 /// The names of metrics, for each track.
 pub type Metrics = BTreeMap<TrackName, BTreeSet<String>>;
@@ -25,9 +25,9 @@ impl Detectors {
         Self { given: scored.map(|(&track, _)| (track, BTreeSet::new())).collect(), owed }
     }
 
-    pub fn note(&mut self, Exit { call, result, .. }: &Exit) {
-        let (Hook::Health, Ok(printed)) = (call.hook, result) else { return };
-        let names = BTreeSet::from_iter(HealthOutput::parse(printed).metrics().into_keys());
+    pub fn note(&mut self, Exit { call, health, .. }: &Exit) {
+        let Some(output) = health else { return };
+        let names = BTreeSet::from_iter(output.metrics().keys().cloned());
         if !names.is_empty() {
             self.owed.entry(call.track).or_default().retain(|name| !names.contains(name));
             self.given.insert(call.track, names);

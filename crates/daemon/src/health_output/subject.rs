@@ -1,0 +1,134 @@
+//! What each line of the output is about, such as the rear camera or one class.
+//!
+//! Every word counts, unless it is known to say nothing of that: a measurement, a time, a count of steps or a log's level.
+//! So an unforeseen way of naming a part can cause a refusal, and not a wrong score.
+
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::LazyLock,
+};
+
+use regex::Regex;
+
+use super::{SCORE, WORD, is_fraction, number};
+
+pub const LOG_LEVELS: [&str; 3] = ["debug", "info", "notice"];
+/// A number with one of these in its name says when a reading was made, or what it cost.
+const PROGRESS: &str = "batch date elapsed epoch fps frame frames iter iteration latency level ms run s seconds \
+                        step t time timestamp ts uptime";
+/// A number with one of these in its name is no measurement, wherever it stands.
+const PARTS: &str = "cam camera category channel class cls device head id idx index label name sensor \
+                     side stream zone";
+/// No part has a number so large, and a count of seconds since 1970 does.
+const UNIX_TIME: f64 = 1e9;
+
+static TIME: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"\d{4}[-/]\d\d[-/]\d\d[T_]?|\d\d?:\d\d:\d\d(?:[.,]\d+)?(?:Z|[+-]\d\d:?\d\d)?")
+        .expect("the pattern is valid")
+});
+static TITLE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:[^:=]+:|\[[^\]]+\]|(?:#+|==+|--+) *\w.*)\s*$").expect("the pattern is valid")
+});
+
+/// It holds hashes, so that to compare two takes the same time however long their lines are.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Subject {
+    /// Of the lines that this one is indented under, and the title above them.
+    headings: Option<u64>,
+    /// Of the line's own words.
+    words: Option<u64>,
+}
+
+impl Subject {
+    pub fn is_the_whole_model(self) -> bool {
+        self == Self::default()
+    }
+
+    /// A line that names nothing speaks for all that came before it under its heading, as a total does.
+    pub fn sums_up(self, earlier: Self) -> bool {
+        self.is_the_whole_model() || self.words.is_none() && self.headings == earlier.headings
+    }
+}
+
+/// Follows the headings from line to line.
+#[derive(Default)]
+pub struct Outline {
+    /// The lines that the next may be indented under, each with its depth.
+    open: Vec<(usize, u64)>,
+    title: Option<u64>,
+    is_just_below_title: bool,
+}
+
+impl Outline {
+    pub fn subject_of(&mut self, line: &str) -> Subject {
+        if line.trim().is_empty() {
+            return Subject::default();
+        }
+        let depth = line.len() - line.trim_start().len();
+        let timeless = TIME.replace_all(line, " ");
+        let words = naming_words(&timeless);
+        let is_title = depth == 0 && !words.is_empty() && (TITLE.is_match(line) || is_only_a_part(&timeless));
+        // A title heads what follows it, unless that is indented, when it heads only the indented lines.
+        if is_title || self.is_just_below_title && depth > 0 {
+            self.title = None;
+        }
+        self.is_just_below_title = is_title;
+        self.open.truncate(self.open.partition_point(|&(above, _)| above < depth));
+        let headings = self.open.last().map(|&(_, heading)| heading).or(self.title);
+        let subject = Subject { headings, words: (!words.is_empty()).then(|| hash(words)) };
+        let as_heading = hash((subject.headings, subject.words));
+        self.open.push((depth, as_heading));
+        if is_title {
+            self.title = Some(as_heading);
+        }
+        subject
+    }
+}
+
+/// As `camera=front` and `Rear camera` are.
+fn is_only_a_part(line: &str) -> bool {
+    let words = Vec::from_iter(WORD.find_iter(line).map(|word| word.as_str()));
+    words.len() == 2 && words.iter().any(|word| has_one_of(PARTS, word))
+}
+
+fn naming_words(line: &str) -> Vec<String> {
+    let words = Vec::from_iter(WORD.find_iter(line));
+    let score = words.iter().position(|word| word.as_str().eq_ignore_ascii_case(SCORE));
+    let is_tied = |at: usize| at > 0 && line[words[at - 1].end()..words[at].start()].contains([':', '=']);
+    let says_nothing = |at: usize| {
+        let Some(value) = words.get(at).map(|word| word.as_str().trim_end_matches('.')) else { return false };
+        let (name, is_tied) = (at.checked_sub(1).map_or("", |it| words[it].as_str()), is_tied(at));
+        match number(value) {
+            _ if name.eq_ignore_ascii_case(SCORE) && (is_tied || number(value).is_some()) => true,
+            None if !value.starts_with(|it: char| it.is_ascii_digit()) => false,
+            _ if has_one_of(PROGRESS, name) => true,
+            _ if has_one_of(PARTS, name) => false,
+            Some(it) if is_fraction(value) || it >= UNIX_TIME => true,
+            // What leads up to a score says whose it is, as in `lens 2 score: 0.9`. What follows it is a further metric.
+            _ => score.map_or(is_tied || words.len() == 1, |score| at > score),
+        }
+    };
+    let is_naming = |&at: &usize| {
+        let word = words[at].as_str();
+        // In `camera 2: 0.9` and `front 12.5 score=0.9`, the word before the number is no mere name of a metric.
+        let names_a_metric = says_nothing(at + 1)
+            && number(word).is_none()
+            && (score.is_none_or(|score| at > score) || is_tied(at + 1) || has_one_of(PROGRESS, word));
+        !says_nothing(at)
+            && !names_a_metric
+            && word.contains(char::is_alphanumeric)
+            && !LOG_LEVELS.iter().chain(&[SCORE]).any(|it| it.eq_ignore_ascii_case(word))
+    };
+    (0..words.len()).filter(is_naming).map(|at| words[at].as_str().to_lowercase()).collect()
+}
+
+/// As `class_id` has `class`.
+fn has_one_of(list: &str, name: &str) -> bool {
+    name.split(['_', '-', '.']).any(|word| list.split(' ').any(|it| it.eq_ignore_ascii_case(word)))
+}
+
+fn hash(what: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    what.hash(&mut hasher);
+    hasher.finish()
+}
