@@ -171,6 +171,16 @@ impl Trust {
         self.declared.iter().filter_map(|it| it.label())
     }
 
+    /// The label as the fleet spells it.
+    pub fn respell(&self, label: &Label) -> Label {
+        label.as_spelled_in(self.labels().map(|(known, _)| known))
+    }
+
+    pub fn respell_selection(&self, Selection { only, never }: &Selection) -> Selection {
+        let [only, never] = [only, never].map(|labels| labels.iter().map(|it| self.respell(it)).collect());
+        Selection { only, never }
+    }
+
     pub fn labels_of(&self, boat: BoatId) -> BTreeSet<&Label> {
         self.labels().filter(|(_, boats)| boats.contains(boat.0)).map(|(label, _)| label).collect()
     }

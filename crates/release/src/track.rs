@@ -88,6 +88,22 @@ impl<'de> Deserialize<'de> for TrackName {
 #[serde(try_from = "String")]
 pub struct Label(String);
 
+impl Label {
+    /// Letter case makes no new label. But a fleet may have been given two spellings before that was so, and signed
+    /// records name them, so labels still compare exactly. What a person types is [respelled](Self::as_spelled_in) first.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.0.eq_ignore_ascii_case(&other.0)
+    }
+
+    /// The one of the `known` labels that this means. It stays as it is if that could be none of them, or several.
+    pub fn as_spelled_in<'a>(&'a self, known: impl IntoIterator<Item = &'a Self>) -> Self {
+        match Vec::from_iter(known.into_iter().filter(|it| it.is_like(self)))[..] {
+            [only] => only.clone(),
+            _ => self.clone(),
+        }
+    }
+}
+
 impl TryFrom<String> for Label {
     type Error = BadName;
 
@@ -143,5 +159,19 @@ impl fmt::Display for Selection {
         let only = self.only.iter().map(|label| format!("--only {label}"));
         let never = self.never.iter().map(|label| format!("--never {label}"));
         f.pad(&Vec::from_iter(only.chain(never)).join(" "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Label;
+
+    #[test]
+    fn a_fleet_that_has_two_spellings_of_a_label_keeps_both() {
+        let known = ["gpu", "GPU", "ice"].map(|it| it.parse::<Label>().unwrap());
+        for (typed, meant) in [("gpu", "gpu"), ("GPU", "GPU"), ("Gpu", "Gpu"), ("ICE", "ice"), ("New", "New")]
+        {
+            assert_eq!(typed.parse::<Label>().unwrap().as_spelled_in(&known).to_string(), meant);
+        }
     }
 }

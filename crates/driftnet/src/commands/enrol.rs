@@ -14,6 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
+use driftnet_control::status::words;
 use driftnet_host::{
     Unfinished, anchor, config,
     files::{self, DraftFolder},
@@ -26,7 +27,7 @@ use serde_json::json;
 
 use super::{
     Format,
-    boat_list::{self, Listed},
+    boat_list::{self, BoatList, Listed},
     certify::Gateways,
     fleet::{CatchUp, Fleet, FleetArgs},
     shores::ShoreNames,
@@ -90,7 +91,11 @@ impl Enrol {
         let mut boats = roster.amended(fleet.trust()).boats.len();
         let is_taken = |new: &Listed| so_far.iter().any(|boat| boat.name == new.name);
         if enrolled.is_empty() || !listed.iter().all(is_taken) {
-            let recruits = self.recruits(&listed, &so_far, ShoreNames::read(&fleet)?)?;
+            let mut recruits = self.recruits(&listed, &so_far, ShoreNames::read(&fleet)?)?;
+            respell_labels(&fleet, &mut recruits);
+            if self.csv.is_some() {
+                tell_labels(&recruits);
+            }
             self.enrol(&mut fleet, &recruits)?;
             boats += recruits.len();
             enrolled.extend(recruits.into_iter().map(|new| (new.plate.name, new.plate.number)));
@@ -124,7 +129,10 @@ impl Enrol {
     /// Empty if the boats are only counted.
     fn listed(&self) -> Result<Vec<Listed>> {
         let named = |name: &String| Listed { name: name.clone(), labels: BTreeSet::new() };
-        self.csv.as_deref().map_or_else(|| Ok(self.names.iter().map(named).collect()), boat_list::read)
+        let Some(path) = &self.csv else { return Ok(self.names.iter().map(named).collect()) };
+        let BoatList { boats, columns } = boat_list::read(path)?;
+        warn(format_args!("{columns}"));
+        Ok(boats)
     }
 
     fn enrol(&self, fleet: &mut Fleet, recruits: &[Recruit]) -> Result<()> {
@@ -191,8 +199,8 @@ impl Enrol {
 
     fn recruits(&self, listed: &[Listed], so_far: &[Member], shores: ShoreNames) -> Result<Vec<Recruit>> {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
-        let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
-        taken.extend(shores.into_names());
+        let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.to_ascii_lowercase()).collect();
+        taken.extend(shores.into_names().iter().map(|name| name.to_ascii_lowercase()));
         let (count, free) =
             (self.count.map_or(listed.len(), usize::from), BoatId::LAST_BOAT.0.saturating_sub(last.0));
         ensure!(
@@ -207,7 +215,10 @@ impl Enrol {
             let Listed { name, mut labels } = listed.get(place).cloned().unwrap_or_else(counted);
             labels.extend(self.label.iter().cloned());
             boat_list::check_name(&name)?;
-            ensure!(taken.insert(name.clone()), "{name} is already in the fleet; choose another name");
+            ensure!(
+                taken.insert(name.to_ascii_lowercase()),
+                "{name} is already in the fleet; choose another name"
+            );
             Ok(Recruit {
                 plate: Nameplate { number: BoatId(number), name },
                 key: Secret::from_seed(random_seed()),
@@ -249,6 +260,28 @@ impl Enrol {
             threads.into_iter().flat_map(|thread| thread.join().expect("drafting does not panic")).collect()
         })
     }
+}
+
+/// A label that is new to the fleet is spelled as the first boat has it.
+fn respell_labels(fleet: &Fleet, recruits: &mut [Recruit]) {
+    let mut known = BTreeSet::from_iter(fleet.trust().labels().map(|(label, _)| label.clone()));
+    for new in recruits {
+        for label in std::mem::take(&mut new.labels) {
+            let label = label.as_spelled_in(&known);
+            known.insert(label.clone());
+            new.labels.insert(label);
+        }
+    }
+}
+
+fn tell_labels(recruits: &[Recruit]) {
+    let mut boats = BTreeMap::<_, Vec<_>>::new();
+    for new in recruits {
+        new.labels.iter().for_each(|label| boats.entry(label).or_default().push(&*new.plate.name));
+    }
+    boats.into_iter().for_each(|(label, names)| {
+        warn(format_args!("The label {label}: {}.", words::names(names.into_iter())))
+    });
 }
 
 /// Returns whether any label has changed. An enrolment that was cut short may have left other labels on these numbers.

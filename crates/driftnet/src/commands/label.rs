@@ -50,10 +50,12 @@ impl Relabel {
 
     fn change(&self, fleet: &mut Fleet, roster: &Roster) -> Result<()> {
         ensure!(self.add.len() + self.remove.len() > 0, "say which labels to --add or --remove");
-        if let Some(both) = self.add.iter().find(|label| self.remove.contains(label)) {
+        let [add, remove] = [&self.add, &self.remove]
+            .map(|labels| Vec::from_iter(labels.iter().map(|it| fleet.trust().respell(it))));
+        if let Some(both) = add.iter().find(|label| remove.contains(label)) {
             bail!("{both} cannot be both added and removed");
         }
-        self.remove.iter().try_for_each(|label| fleet.trust().check_label(label))?;
+        remove.iter().try_for_each(|label| fleet.trust().check_label(label))?;
         let numbers: BTreeMap<_, _> = roster.boats.iter().map(|boat| (&*boat.name, boat.id.0)).collect();
         let number = |name: &String| {
             let all = || words::names(numbers.keys().copied());
@@ -63,7 +65,7 @@ impl Relabel {
                 .with_context(|| format!("no boat is named {name:?}; the fleet has {}", all()))
         };
         let boats = self.boats.iter().map(number).collect::<Result<_>>()?;
-        if fleet.relabel(&boats, &self.add, |label| self.remove.contains(label))? {
+        if fleet.relabel(&boats, &add, |label| remove.contains(label))? {
             fleet.save()?;
         }
         Ok(())
@@ -84,7 +86,16 @@ impl Fleet {
         for (_, its) in after.iter_mut().filter(|(label, _)| is_removed(label)) {
             *its = its.without(boats).collect();
         }
-        add.iter().for_each(|label| after.entry(label.clone()).or_default().add(boats));
+        for label in add {
+            let label = label.as_spelled_in(after.keys());
+            let alike = Vec::from_iter(after.keys().filter(|it| it.is_like(&label)).cloned());
+            ensure!(
+                alike.is_empty() || alike.contains(&label),
+                "{label} could mean any of the fleet's labels {}; spell it as one of them",
+                words::labels(&alike)
+            );
+            after.entry(label).or_default().add(boats);
+        }
         ensure!(
             after.len() <= MAX_LABELS,
             "a fleet can have {MAX_LABELS} labels in all; use one that it has"

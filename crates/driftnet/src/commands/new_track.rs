@@ -57,7 +57,8 @@ pub struct NewTrack {
 
 impl NewTrack {
     pub fn run(self, format: Format) -> Result<()> {
-        let (track, boats, mut fleet) = (self.name, Selection::from(self.boats), Fleet::open(&self.fleet)?);
+        let (track, mut fleet) = (self.name, Fleet::open(&self.fleet)?);
+        let boats = fleet.trust().respell_selection(&self.boats.into());
         let (is_own, scratch) = (own_tracks::kind_of(track).is_some(), tempfile::tempdir()?);
         let is_empty = self.model.is_none() && !is_own;
         let model = NewModel::open(&first_version(track, self.model, scratch.path())?, &self.parts)?;
@@ -73,6 +74,8 @@ impl NewTrack {
         }
         check_room(&fleet, track)?;
         check_labels(&mut fleet, &boats)?;
+        // That may have made the labels.
+        let boats = fleet.trust().respell_selection(&boats);
         let choice = self.outside.choice();
         let new_key = || choice.key::<role::Release>(&fleet.folder, &mut UsedKeys::of(fleet.trust()));
         // Code needs more trust than a model, so the key that signs models must not be able to sign it.

@@ -49,3 +49,20 @@ fn a_selection_that_cannot_be_meant_is_refused_with_the_labels_that_exist() {
     harbour.refused("label auk --remove gpu --fleet fleet", &["no label gpu", "old-gpu (3)"]);
     assert!(harbour.at_shore("status --boats").contains("[new-gpu]"));
 }
+
+#[test]
+fn a_label_in_another_letter_case_is_the_same_label() {
+    let harbour = labelled();
+    harbour.ok("label auk --add NEW-gpu --remove Old-GPU --fleet fleet");
+    std::fs::write(harbour.path("boats.csv"), "name;labels\neider;ice-class\nfulmar;Ice-class,Old-gpu\n")
+        .unwrap();
+    harbour.at_shore("import fleet/amendments");
+    harbour.publish(2);
+    assert_eq!(staged(&harbour, "2 --percent 100 --never New-Gpu"), json!(["brant", "coot"]));
+
+    harbour.ok("enrol --fleet fleet --out . --csv boats.csv --identity-only");
+    let listed: Value = serde_json::from_str(&harbour.ok("label --fleet fleet --json")).unwrap();
+    let labels = json!({"ice-class": ["eider", "fulmar"], "new-gpu": ["auk", "dunlin"], "old-gpu": ["brant", "coot", "fulmar"]});
+    assert_eq!(listed["labels"], labels);
+    harbour.refused("enrol --fleet fleet --out . Eider", &["already in the fleet"]);
+}

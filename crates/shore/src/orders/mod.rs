@@ -14,6 +14,7 @@ mod plan;
 mod refusal;
 mod roles;
 mod sizes;
+mod spelling;
 mod wishes;
 
 use std::time::Duration;

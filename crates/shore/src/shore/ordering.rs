@@ -21,7 +21,14 @@ use crate::{
 };
 
 impl Shore {
-    pub(crate) fn order(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
+    pub(crate) fn order(
+        &mut self,
+        now: Time,
+        track: TrackName,
+        mut order: Order,
+        who: Option<Caller>,
+    ) -> Ticket {
+        order.respell_labels(self.cx.node.ledgers().trust());
         self.listen();
         self.cx.now = now;
         self.signing.forget_failed_requests();
