@@ -18,5 +18,4 @@ one in 40.
 **An independent check of the fix** still had the release key signed in two forms. Wrapped inside a JSON string, its short last line was dropped, because only white space
 was skipped before that. We then took the next digit for its start, and a further check had the key signed as strings of source code. The longest run of digits nearby now counts, and the test has all these forms.
 
-**What is left.** A key that is compressed and then put in base64 is missed. The search of base64 is called for each block of a file, and does not share the unpacker's
-limits on depth and size, so letting it unpack would let a small file keep `publish` busy for ever. `nor_packed_and_then_in_base64` is expected to fail.
+**What was left.** A key that was compressed and then put in base64 was missed, until [37.5](37.5-keys-that-were-packed-or-encrypted.md).

@@ -98,9 +98,9 @@ the release is to blame.
 
 ## Publishing
 
-- `publish` finds only [the listed kinds of secret](../../docs/models.md#secrets). It misses one that is encrypted, even with an empty
-  password, that is compressed and then put in base64, or that lies in a rare kind of archive, such as 7z.
-- `publish` misses some damage, such as a new TensorRT engine that is cut short, or scattered NaN in a TFLite file. Give
+- `publish` finds only [the listed kinds of secret](../../docs/models.md#secrets). It asks about an archive that it
+  cannot search, but not about one in a format that it does not know.
+- `publish` misses some damage, such as scattered NaN in a TensorRT engine or an HDF5 file. Give
   the boats a `check` that loads the model.
 - Every shore knows the last 128 large files of each track, and `publish` asks if one of them was rolled back. Older
   files are known only beside the release key, and at the shore that took them.

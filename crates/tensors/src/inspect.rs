@@ -44,7 +44,8 @@ const ERROR_PAGES: [&str; 7] =
     ["<!doctype html", "<html", "<?xml", "{\"error\"", "entry not found", "not found", "404: not found"];
 
 /// The endings that browsers and model hubs give a file until its download is complete.
-const UNFINISHED: [&str; 3] = ["crdownload", "incomplete", "part"];
+const UNFINISHED: [&str; 9] =
+    ["aria2", "crdownload", "download", "filepart", "gstmp", "incomplete", "opdownload", "part", "partial"];
 
 /// A list of shards has a line for each tensor, and so is never near this large.
 const MAX_INDEX_SIZE: u64 = 64 << 20;
@@ -75,7 +76,7 @@ fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Pars
     if text.starts_with(b"/annex/objects/") {
         return Err("it is a git-annex pointer, and not the file itself; run `git annex get`".into());
     }
-    if UNFINISHED.contains(&extension(path).as_str()) {
+    if is_named_like_an_unfinished_download(path) {
         return Err("its name is that of an unfinished download".into());
     }
     if holds_weights && head.is_empty() {
@@ -95,6 +96,10 @@ fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Pars
         Err(error) if error.is::<Unknown>() => Ok(()),
         contents => ensure_numbers(model, &contents?.tensors),
     }
+}
+
+pub fn is_named_like_an_unfinished_download(path: &str) -> bool {
+    UNFINISHED.contains(&extension(path).as_str())
 }
 
 /// TensorFlow calls its own `variables.data-00000-of-00001`.

@@ -15,7 +15,7 @@ pub fn ensure_whole(model: &dyn ModelSource, place: &Range<u64>, head: &[u8]) ->
     if head.get(4..8) == Some(b"TFL3") {
         return tflite::ensure_whole(model, place);
     }
-    let (stated, held) = (hdf5_end(model, place)?, place.end - place.start);
+    let (stated, held) = (hdf5_end(model, place)?.max(tensorrt_end(model, place)?), place.end - place.start);
     if held < stated { Err(format!("it is cut short by {} bytes", stated - held).into()) } else { Ok(()) }
 }
 
@@ -42,6 +42,26 @@ fn ensure_zip_ends(model: &dyn ModelSource, place: &Range<u64>) -> Parsed<()> {
         }
     }
     Err("it is a zip archive that is cut short".into())
+}
+
+/// Where a TensorRT engine says that it ends, or 0 for any other file. NVIDIA does not publish the header, so this goes by
+/// engines of TensorRT 8.6 and 10.0.
+fn tensorrt_end(model: &dyn ModelSource, place: &Range<u64>) -> Parsed<u64> {
+    const HEADER: u64 = 24;
+    // Ultralytics puts a JSON object in front, after its length.
+    let start = match read_up_to(model, place, 0, 5)?[..] {
+        [a, b, c, d, b'{'] => 4 + u64::from(u32::from_le_bytes([a, b, c, d])),
+        _ => 0,
+    };
+    let header = read_up_to(model, place, start, HEADER)?;
+    let stated = header.get(16..).and_then(|mut it| it.try_get_u64_le().ok());
+    Ok(start.saturating_add(match (header.get(..8), stated) {
+        (Some(b"ftrt\0\0\0\0" | b"ptrt\0\0\0\0"), None) => HEADER,
+        // The outer header counts itself. The inner one, which is all that an older engine has, does not.
+        (Some(b"ftrt\0\0\0\0"), Some(len)) if header[8] == 1 => len,
+        (Some(b"ptrt\0\0\0\0"), Some(len)) => len.saturating_add(HEADER),
+        _ => return Ok(0),
+    }))
 }
 
 /// Keras saves HDF5 files, whose superblock says where they end. It comes first, or after a user block whose size is a

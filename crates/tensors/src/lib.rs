@@ -44,7 +44,7 @@ pub use doubts::doubts;
 pub use edited::{Edit, Edited};
 pub use grids::{MIN_FITTED, may_be_rounded};
 pub use hints::{Pair, hints, pairs};
-pub use inspect::{Defect, inspect};
+pub use inspect::{Defect, inspect, is_named_like_an_unfinished_download};
 pub use note::{FactorText, Note, hash_of_weights};
 pub use reader::FileReader;
 pub use tensor::Tensor;

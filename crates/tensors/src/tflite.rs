@@ -5,7 +5,7 @@ use std::ops::Range;
 use driftnet_release::ModelSource;
 
 use self::Shape::{Buffer, Numbers, Table, Tables};
-use crate::Parsed;
+use crate::{Parsed, Tensor, float::Float, kind::Kind, reader::read_up_to};
 
 /// What an offset points to.
 #[derive(Clone, Copy)]
@@ -41,6 +41,38 @@ const MODEL: Shape = Table(&[
 
 pub(crate) fn ensure_whole(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<()> {
     Walk { model, file, offsets_left: file.end - file.start }.follow(0, MODEL)
+}
+
+/// The constant tensors of floats. They serve only to look for NaN, so they have no shapes.
+pub(crate) fn floats(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
+    /// A name is only shown, and compared with the base's.
+    const LONGEST_NAME: u64 = 512;
+    // This also bounds the work below.
+    ensure_whole(model, file)?;
+    let walk = Walk { model, file, offsets_left: 0 };
+    let root = walk.number(0, 4)?;
+    let (buffers, mut tensors) = (walk.tables(root, 4)?, Vec::new());
+    for graph in walk.tables(root, 2)? {
+        for tensor in walk.tables(graph, 0)? {
+            let format = match walk.scalar(tensor, 1, 1)? {
+                0 => Float::F32,
+                1 => Float::F16,
+                18 => Float::BF16,
+                _ => continue,
+            };
+            let Some(&buffer) = buffers.get(walk.scalar(tensor, 2, 4)? as usize) else { continue };
+            let mut data = walk.vector(buffer, 0, 1)?;
+            if data.is_empty() {
+                let start = walk.scalar(buffer, 1, 8)?;
+                data = start..start + walk.scalar(buffer, 2, 8)?;
+            }
+            let name = walk.vector(tensor, 3, 1)?;
+            let name = read_up_to(model, file, name.start, (name.end - name.start).min(LONGEST_NAME))?;
+            tensors.push(Tensor::new(&String::from_utf8_lossy(&name), Kind::float(format), [], file, data)?);
+        }
+    }
+    tensors.retain(|tensor| !tensor.range.is_empty());
+    Ok(tensors)
 }
 
 struct Walk<'a> {
@@ -81,11 +113,26 @@ impl Walk<'_> {
                 })
             }
             Buffer => {
-                let value = |number| self.field(start, number)?.map_or(Ok(0), |at| self.number(at, 8));
-                self.ensure_reaches(value(1)?.saturating_add(value(2)?))?;
+                self.ensure_reaches(self.scalar(start, 1, 8)?.saturating_add(self.scalar(start, 2, 8)?))?;
                 self.follow(at, Table(&[(0, Numbers(1))]))
             }
         }
+    }
+
+    /// A field of `len` bytes, which is 0 if the table lacks it.
+    fn scalar(&self, table: u64, number: u64, len: u64) -> Parsed<u64> {
+        self.field(table, number)?.map_or(Ok(0), |at| self.number(at, len))
+    }
+
+    /// The place of the items of a field that is a vector.
+    fn vector(&self, table: u64, number: u64, width: u64) -> Parsed<Range<u64>> {
+        let Some(at) = self.field(table, number)? else { return Ok(0..0) };
+        let start = at + self.number(at, 4)?;
+        Ok(start + 4..start + 4 + width * self.number(start, 4)?)
+    }
+
+    fn tables(&self, table: u64, number: u64) -> Parsed<Vec<u64>> {
+        self.vector(table, number, 4)?.step_by(4).map(|at| Ok(at + self.number(at, 4)?)).collect()
     }
 
     /// The place of a table's vtable, which has its own length, the table's, and then the place of each field.

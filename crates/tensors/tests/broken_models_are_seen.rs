@@ -244,9 +244,16 @@ fn a_type_that_is_not_known_is_sound_and_still_seen_to_be_cut() {
 }
 
 #[test]
-#[should_panic(expected = "a stump of an engine passes")]
 fn a_tensorrt_engine_is_seen_to_be_cut_short() {
     assert!(!defects(&[("m.engine", b"ftrt\0\0\0\0")]).is_empty(), "a stump of an engine passes");
+    let engine = |mark: &[u8], form: u64, len: u64| {
+        [mark, &form.to_le_bytes(), &len.to_le_bytes(), &[7; 976]].concat()
+    };
+    let (newer, older) = (engine(b"ftrt\0\0\0\0", 1, 1000), engine(b"ptrt\0\0\0\0", 232, 976));
+    for whole in [[b"\x02\0\0\0{}", &newer[..]].concat(), newer, older] {
+        assert_eq!(defects(&[("m.engine", &whole)]), "");
+        assert!(defects(&[("m.engine", &whole[..whole.len() - 1])]).contains("cut short by 1 bytes"));
+    }
 }
 
 #[test]

@@ -217,3 +217,13 @@ fn a_text_file_is_compared_with_its_base() {
     }
     assert!(about("best.xml", include_bytes!("models/pairs/best.xml"), b"Forbidden").contains("format"));
 }
+
+#[test]
+fn one_nan_in_a_tflite_file_is_doubted_once() {
+    let sound = include_bytes!("models/floats.tflite");
+    let spoilt = with(sound, sound.len() - 400, 1, f32::NAN);
+    assert_eq!(about("m.tflite", sound, &with(sound, sound.len() - 400, 1, 0.5)), "");
+    assert!(about("m.tflite", sound, &spoilt).contains("1 of the weights"));
+    assert!(said(&[], &[("m.tflite", &spoilt)]).contains("are NaN"));
+    assert_eq!(about("m.tflite", &spoilt, &spoilt), "");
+}

@@ -14,6 +14,7 @@ mod client_args;
 mod clutter;
 mod contents;
 mod deliveries;
+mod downloads;
 mod enrol;
 mod evidence;
 mod export;

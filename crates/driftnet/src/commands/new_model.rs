@@ -14,6 +14,7 @@ use driftnet_store::ModelFiles;
 
 use super::{
     clutter::Clutter,
+    downloads,
     model_parts::{self, LeftOut, Parts},
     own_release,
     review::{self, Listing},
@@ -27,6 +28,8 @@ pub struct NewModel {
     parts: Parts,
     path: PathBuf,
     stamps: Vec<FileStamp>,
+    /// The archives that could not be searched to their end.
+    gaps: Vec<(String, secrets::Gap)>,
 }
 
 /// What changes when a file is written or replaced.
@@ -59,15 +62,16 @@ impl NewModel {
             );
         }
         let stamps = stamps(path, files.files()).with_context(cannot_read)?;
-        let found = busy("Looking for keys", || secrets::find(&files));
-        if let Some((file, secret)) = found.with_context(cannot_read)? {
+        let found = busy("Looking for keys", || secrets::find(&files)).with_context(cannot_read)?;
+        if let Some((file, secret)) = found.secret {
             bail!(
                 "{} holds {secret}, which every boat would get; take it out of {}",
                 shown(file),
                 path.display()
             );
         }
-        Ok(Self { files, left_out, parts: parts.clone(), path: path.to_owned(), stamps })
+        let gaps = found.gaps.into_iter().map(|(file, gap)| (file.to_owned(), gap)).collect();
+        Ok(Self { files, left_out, parts: parts.clone(), path: path.to_owned(), stamps, gaps })
     }
 
     /// Warns of whatever looks wrong with a first model. If there is any and `must_ask`, a person must agree to go on.
@@ -91,7 +95,15 @@ impl NewModel {
 
     fn defects(&self) -> Vec<String> {
         let defects = busy("Inspecting", || driftnet_tensors::inspect(&self.files));
-        defects.iter().map(|defect| format!("{defect}.")).collect()
+        let gaps = self.gaps.iter().filter(|(file, _)| defects.iter().all(|defect| defect.path != *file));
+        let gaps = gaps.map(|(file, gap)| format!("{} is or holds an archive that {gap}.", shown(file)));
+        let download = downloads::unfinished(&self.path, &self.left_out).map(|file| {
+            format!(
+                "A download has not finished, so files may be missing: {}.",
+                shown(&file.to_string_lossy())
+            )
+        });
+        defects.iter().map(|defect| format!("{defect}.")).chain(gaps).chain(download).collect()
     }
 
     /// About the files that were left out, and may be part of the model.

@@ -8,6 +8,9 @@ const ALGORITHMS: [&[u8]; 3] =
     [b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01", b"\x06\x07\x2a\x86\x48\xce", b"\x06\x03\x2b\x65"];
 /// The name of PKCS #12's bag for an encrypted key (RFC 7292), whose password is often empty.
 const SHROUDED_BAG: &[u8] = b"\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01\x02";
+/// The names of PBES2 (RFC 8018) and, but for their last byte, of the older ciphers of PKCS #12.
+const CIPHERS: [&[u8]; 2] =
+    [b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x05\x0d", b"\x06\x0a\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x01"];
 
 pub(super) fn holds_a_private_key(bytes: &[u8]) -> bool {
     // Each form is a sequence whose first member is a version of one byte.
@@ -29,6 +32,23 @@ pub(super) fn holds_a_private_key(bytes: &[u8]) -> bool {
     memmem::find_iter(bytes, b"\x02\x01").any(is_key)
         || memmem::find_iter(bytes, SHROUDED_BAG)
             .any(|at| is_encrypted_key(&bytes[at + SHROUDED_BAG.len()..]))
+        || CIPHERS.iter().flat_map(|it| memmem::find_iter(bytes, it)).any(|at| is_encrypted_pkcs8(bytes, at))
+}
+
+/// A sequence of just two values: the cipher, whose name is `at` this place, and the key as a string of bytes.
+fn is_encrypted_pkcs8(bytes: &[u8], at: usize) -> bool {
+    let (whole, cipher) = match bytes[..at] {
+        [.., 0x30, 0x82, high, low, 0x30, cipher] => (u16::from_be_bytes([high, low]), cipher),
+        [.., 0x30, 0x81, len, 0x30, cipher] | [.., 0x30, len, 0x30, cipher] => (len.into(), cipher),
+        _ => return false,
+    };
+    let key = match bytes.get(at + usize::from(cipher)..) {
+        Some(&[4, 0x82, high, low, ..]) => 4 + usize::from(u16::from_be_bytes([high, low])),
+        Some(&[4, 0x81, len, ..]) => 3 + usize::from(len),
+        Some(&[4, len, ..]) => 2 + usize::from(len),
+        _ => return false,
+    };
+    usize::from(whole) == 2 + usize::from(cipher) + key
 }
 
 /// Programs hold the bag's name alone. In a real bag its value follows, and begins by naming a cipher of PKCS.

@@ -1,7 +1,7 @@
 //! Finds private keys and tokens in a model by their content, whatever the file is called and wherever in it they lie.
 //!
 //! The search guards against a slip, such as publishing the folder that holds the keys. It looks inside archives,
-//! compressed files and base64, but cannot see into encrypted files.
+//! compressed files and base64, and names the archives that it cannot see into.
 
 mod der;
 mod encoded;
@@ -14,7 +14,7 @@ use std::io;
 use driftnet_release::{BLOCK_SIZE, ModelSource, map_in_parallel, places};
 use memchr::memmem;
 
-pub use self::packed::is_compressed;
+pub use self::packed::{Gap, is_compressed};
 
 /// Blocks overlap by more than any mark with the text that confirms it, and more than the public half of any PGP key.
 const OVERLAP: u64 = 4096;
@@ -55,32 +55,55 @@ const PATTERNS: [Pattern; 8] = [
     },
 ];
 
-/// The first file that holds a secret, and what kind of secret that is.
-pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>> {
+/// The kind of secret that was found.
+type Found = Option<&'static str>;
+
+pub struct Findings<'a> {
+    /// The first file that holds a secret, and what kind of secret that is.
+    pub secret: Option<(&'a str, &'static str)>,
+    /// The archives that could not be searched to their end.
+    pub gaps: Vec<(&'a str, Gap)>,
+}
+
+pub fn find(model: &impl ModelSource) -> io::Result<Findings<'_>> {
     let pieces = places(model.files()).flat_map(|(file, place)| {
         place
             .clone()
             .step_by(BLOCK_SIZE)
             .map(move |from| (file, from..place.end.min(from + BLOCK_SIZE as u64 + OVERLAP)))
     });
-    let unpacked = || {
-        map_in_parallel(places(model.files()), |(file, place)| {
-            Ok(packed::find(model, place)?.map(|name| (&*file.path, name)))
-        })
-        .find_map(Result::transpose)
-    };
-    map_in_parallel(pieces, |(file, piece)| Ok(find_in(&model.read(piece)?).map(|name| (&*file.path, name))))
-        .find_map(Result::transpose)
-        .or_else(unpacked)
-        .transpose()
+    let secret = map_in_parallel(pieces, |(file, piece)| {
+        io::Result::Ok(find_in(&model.read(piece)?).map(|name| (&*file.path, name)))
+    })
+    .find_map(Result::transpose);
+    let mut findings = Findings { secret: secret.transpose()?, gaps: Vec::new() };
+    let mut unpacked =
+        map_in_parallel(places(model.files()), |(file, place)| (&*file.path, packed::find(model, place)));
+    while findings.secret.is_none()
+        && let Some((path, searched)) = unpacked.next()
+    {
+        let (found, gap) = searched?;
+        findings.secret = found.map(|name| (path, name));
+        findings.gaps.extend(gap.map(|gap| (path, gap)));
+    }
+    Ok(findings)
 }
 
-fn find_in(bytes: &[u8]) -> Option<&'static str> {
+fn find_in(bytes: &[u8]) -> Found {
+    let in_passage = |passage: &[u8]| find_in(passage).or_else(|| packed::find_in_passage(passage));
+    find_as_it_stands(bytes).or_else(|| encoded::find(bytes, in_passage))
+}
+
+/// This unpacks no further passage, or a small file could keep the search going for ever.
+fn find_in_unpacked_passage(bytes: &[u8]) -> Found {
+    find_as_it_stands(bytes).or_else(|| encoded::find(bytes, find_in_unpacked_passage))
+}
+
+fn find_as_it_stands(bytes: &[u8]) -> Found {
     let is_binary_key = || pgp::holds_a_secret_key(bytes) || der::holds_a_private_key(bytes);
     find_in_text(bytes)
         .or_else(|| find_in_utf16(bytes))
         .or_else(|| is_binary_key().then_some("a private key"))
-        .or_else(|| encoded::find(bytes, find_in))
 }
 
 /// Windows saves text so. In either byte order, a zero stands between its letters.

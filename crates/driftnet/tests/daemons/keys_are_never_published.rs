@@ -1,6 +1,6 @@
 use std::{fs, process::Command};
 
-use crate::harbour::{Harbour, known_bug, noise};
+use crate::harbour::{Harbour, noise};
 
 #[test]
 fn whatever_their_file_is_called_and_wherever_in_it_they_lie() {
@@ -112,6 +112,8 @@ fn nor_in_der_or_in_utf16() {
         for form in [
             "openssl pkey -in key -outform DER",
             "openssl pkcs8 -topk8 -nocrypt -in key -outform DER",
+            "openssl pkcs8 -topk8 -passout pass: -in key -outform DER",
+            "openssl pkcs8 -topk8 -v1 PBE-SHA1-3DES -passout pass: -in key -outform DER",
             "openssl pkcs12 -export -inkey key -in crt -passout pass:",
             "openssl pkcs12 -export -inkey key -in crt -passout pass: -keypbe NONE",
             "iconv -t utf-16le key",
@@ -186,15 +188,12 @@ fn nor_as_strings_of_source_code_or_in_base64() {
     harbour.ok("new-fleet other --model model2");
 }
 
-/// A known issue: journal/bugs/17.140-a-key-in-source-code-or-base64.md.
 #[test]
 fn nor_packed_and_then_in_base64() {
-    known_bug("should fail cleanly", || {
-        let harbour = Harbour::new(&["auk"]);
-        harbour.write_model(2);
-        let packed = zstd::encode_all(harbour.read("fleet/release.key").repeat(3).as_bytes(), 19).unwrap();
-        let text = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, packed);
-        fs::write(harbour.path("model2/settings"), text).unwrap();
-        harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
-    });
+    let harbour = Harbour::new(&["auk"]);
+    harbour.write_model(2);
+    let packed = zstd::encode_all(harbour.read("fleet/release.key").repeat(3).as_bytes(), 19).unwrap();
+    let text = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, packed);
+    fs::write(harbour.path("model2/settings"), text).unwrap();
+    harbour.refused("new-fleet other --model model2", &["settings", "every boat would get"]);
 }

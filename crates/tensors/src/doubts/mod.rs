@@ -15,7 +15,7 @@ use std::{
 
 use driftnet_release::{ModelSource, places};
 
-use crate::{Tensor, find, pairing::queues};
+use crate::{Format, Tensor, find, pairing::queues, tflite};
 
 /// One file of the new model or of its base.
 struct File<'a> {
@@ -38,7 +38,7 @@ struct Namesakes<'a> {
 
 /// A sentence for each file that looks ruined. For a first model, `base` is any that has none of its files.
 pub fn doubts(base: &dyn ModelSource, model: &dyn ModelSource) -> io::Result<Vec<String>> {
-    let (old_tensors, tensors) = (find(base).tensors, find(model).tensors);
+    let (old_tensors, tensors) = (tensors_of(base)?, tensors_of(model)?);
     let namesakes = namesakes((base, &old_tensors), (model, &tensors));
     let earlier: BTreeMap<_, _> = files_of(base).map(|file| (file.path, file)).collect();
     let mut doubts = Vec::new();
@@ -51,11 +51,29 @@ pub fn doubts(base: &dyn ModelSource, model: &dyn ModelSource) -> io::Result<Vec
             reason = numbers::doubt(base, &old_tensors, model, inside)?;
         }
         if reason.is_none() {
-            reason = runs::doubt(base, old, &file, inside)?;
+            // Only the floats of a TFLite file are known, and a hole may lie anywhere in it.
+            let is_tflite = Format::of(model, &file.place)? == Some(Format::Tflite);
+            reason = runs::doubt(base, old, &file, if is_tflite { &[] } else { inside })?;
         }
         doubts.extend(reason.map(|reason| format!("{:?} looks ruined: {reason}.", file.path)));
     }
     Ok(doubts)
+}
+
+/// In order of place. They include those of TFLite files, which a delta takes for plain bytes.
+fn tensors_of(model: &dyn ModelSource) -> io::Result<Vec<Tensor>> {
+    let mut tensors = find(model).tensors;
+    for (number, file) in files_of(model).enumerate() {
+        if Format::of(model, &file.place)? == Some(Format::Tflite) {
+            // `inspect` tells of a file that cannot be read.
+            let mut floats = tflite::floats(model, &file.place).unwrap_or_default();
+            floats.iter_mut().for_each(|tensor| tensor.file = number);
+            tensors.extend(floats);
+        }
+    }
+    tensors.sort_by_key(|tensor| tensor.range.start);
+    tensors.dedup_by(|later, earlier| later.range.start < earlier.range.end);
+    Ok(tensors)
 }
 
 fn files_of(model: &dyn ModelSource) -> impl Iterator<Item = File<'_>> {

@@ -1,5 +1,6 @@
-"""Wrote the TFLite files in `kinds/`. One ends in its weights, and the other in its graph."""
+"""Wrote the TFLite files. Of those in `kinds/`, one ends in its weights, and the other in its graph."""
 
+import struct
 from pathlib import Path
 
 import flatbuffers
@@ -12,27 +13,35 @@ def list_of(builder: flatbuffers.Builder, table: int) -> int:
     return int(builder.EndVector())
 
 
-def weights(builder: flatbuffers.Builder) -> int:
-    data = builder.CreateByteVector(bytes(range(64)))
+def weights(builder: flatbuffers.Builder, content: bytes = bytes(range(64))) -> int:
+    data = builder.CreateByteVector(content)
     tflite.BufferStart(builder)
     tflite.BufferAddData(builder, data)
     return list_of(builder, tflite.BufferEnd(builder))
 
 
-def graph(builder: flatbuffers.Builder) -> int:
+def graph(builder: flatbuffers.Builder, kind: int = tflite.TensorType.INT8) -> int:
     tflite.TensorStart(builder)
-    tflite.TensorAddType(builder, tflite.TensorType.INT8)
+    tflite.TensorAddType(builder, kind)
     tensors = list_of(builder, tflite.TensorEnd(builder))
     tflite.SubGraphStart(builder)
     tflite.SubGraphAddTensors(builder, tensors)
     return list_of(builder, tflite.SubGraphEnd(builder))
 
 
+def write(path: str, builder: flatbuffers.Builder, buffers: int, graphs: int) -> None:
+    tflite.ModelStart(builder)
+    tflite.ModelAddBuffers(builder, buffers)
+    tflite.ModelAddSubgraphs(builder, graphs)
+    builder.Finish(tflite.ModelEnd(builder), b"TFL3")
+    Path(path).write_bytes(builder.Output())
+
+
 for order in [(weights, graph), (graph, weights)]:
     builder = flatbuffers.Builder()
     parts = {part: part(builder) for part in order}
-    tflite.ModelStart(builder)
-    tflite.ModelAddBuffers(builder, parts[weights])
-    tflite.ModelAddSubgraphs(builder, parts[graph])
-    builder.Finish(tflite.ModelEnd(builder), b"TFL3")
-    Path(f"kinds/sound-{order[0].__name__}-last.tflite").write_bytes(builder.Output())
+    write(f"kinds/sound-{order[0].__name__}-last.tflite", builder, parts[weights], parts[graph])
+
+builder = flatbuffers.Builder()
+floats = weights(builder, struct.pack("<256f", *(at / 999 for at in range(1, 257))))
+write("floats.tflite", builder, floats, graph(builder, tflite.TensorType.FLOAT32))
