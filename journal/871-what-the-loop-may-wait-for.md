@@ -12,3 +12,15 @@ rest of `station/` for anything that opens a path, waits on a channel, or does w
 | Handing the node each metric | Kept. The supervisor keeps 256 KiB of output, whatever the command prints. |
 | Reading `/proc/net` and `/sys/class/net` | Kept. The kernel answers from memory. |
 | Waiting, with a limit, for a note to be saved before a trial or a look back | Kept. The daemon is about to end. |
+
+We measured the parse on a busy computer. The new figures are what `doctor` took beyond its time for the output `0.9`.
+
+| Output | Before | Now |
+|---|---|---|
+| 256 KiB: one long heading above thousands of scores | 25 s, twice, on the loop | 0.04 s, off the loop |
+| The same ten times over | | 0.04 s |
+| 2.9 MB of pairs on one line | | 0.1 s |
+| 2.4 MB of objects that are never closed, the slowest that we found | | 0.65 s |
+
+With 2.8 MB of the first kind printed every second, a real boat on 0.4.0 took 63 seconds to revert. It now met the 30 seconds
+in 20 runs of 20.

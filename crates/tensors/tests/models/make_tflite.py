@@ -1,6 +1,7 @@
 """Wrote the TFLite files. Of those in `kinds/`, one ends in its weights, and the other in its graph."""
 
 import struct
+from collections.abc import Callable
 from pathlib import Path
 
 import flatbuffers
@@ -37,7 +38,8 @@ def write(path: str, builder: flatbuffers.Builder, buffers: int, graphs: int) ->
     Path(path).write_bytes(builder.Output())
 
 
-for order in [(weights, graph), (graph, weights)]:
+PARTS: list[Callable[[flatbuffers.Builder], int]] = [weights, graph]
+for order in [PARTS, PARTS[::-1]]:
     builder = flatbuffers.Builder()
     parts = {part: part(builder) for part in order}
     write(f"kinds/sound-{order[0].__name__}-last.tflite", builder, parts[weights], parts[graph])
