@@ -12,7 +12,7 @@ The simulator compares it with the stand-in's model after every turn of every bo
 |---|---|
 | Drop `refuses` from `must_ask` | It mends the two cases, and leaves a second rule, by `chosen` and `stop`. That rule also skips the question after `stop` has failed, and after a stop that a failed `activate` has followed. |
 | A command that prints the detector's digest | It would end the guessing, but every user would have to write it. It is a feature, and waits. |
-| One answer, checked by the simulator | Taken. The first 120 seeds of the swarm found no answer that left out the truth, and 40 of them drew `may_switch`. |
+| One answer, checked by the simulator | Taken. The first 120 seeds of the swarm found no answer that left out the truth, and 40 of them drew `may_switch`. With a planted bug, which kept `Nothing` through a load, four older tests of the simulator failed. |
 
 **`or_unknown` is kept apart from the versions.** At a start the data folder may be an old copy, so strictly the detector may have
 anything. An answer of "anything" could never be wrong, and would be of no use to the history. So the simulator accepts an unnamed

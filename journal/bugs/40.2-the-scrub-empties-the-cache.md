@@ -9,6 +9,6 @@ detector read it a second time, beside the scrub.
 
 **Fix.** The scrub drops only the piece that it is about to read, and begins no piece while the detector is loading.
 
-**Test.** `the_scrub_leaves_the_rest_of_a_model_in_the_cache` checks the ranges. What the kernel then keeps was seen only on the throttled disk.
+**Test.** `the_scrub_leaves_the_rest_of_a_model_in_the_cache` checks the ranges. What the kernel then keeps was seen only on the throttled disk, where the sound version now loads, and the old one is back after 26 seconds.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ The figures are from the simulator, and many were measured on earlier builds. Wh
 
 - A boat forgets a rollback if both `data/` and [`second/`](../../docs/disk.md#the-second-place) are wiped or restored from an old
   image, or if it reboots while neither can be written. It can then run the rolled-back version until it hears a station
-  that has the rollback. Keep the two folders on separate disks.
+  that has the rollback, though not a version that was on trial if it can load an older one and its disks still fail. Keep the two folders on separate disks.
 - A daemon that crashes three times in a row during a revert loads its fallback without first listening for rollbacks,
   and the revert may be late.
 - A boat whose transmitter is broken, and which has missed a key rotation, learns no rollback until it has overheard that

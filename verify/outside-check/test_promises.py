@@ -64,6 +64,18 @@ class ForgottenRollback(unittest.TestCase):
     def test_it_is_excused_if_it_lost_both_places_and_is_alone(self):
         self.assertEqual(self.breaches(["disk", "second_disk"], alone=True), 0, excuses.BOAT_FORGOT)
 
+    def test_places_that_took_no_write_excuse_it_only_after_a_power_cut(self) -> None:
+        for stop, times in [("down", 1), ("off", 0)]:
+            forgery = Forgery(SAMPLE)
+            boat, end = forgery.loads(forgery.sick)[-1]["at"], forgery.end
+            for what in ["read_only", "second_read_only"]:
+                forgery.add("fault", 0, what=what, at=boat, end=end + 60)
+            forgery.add("fault", end + 1, what="cut", at=None, island=[boat], end=end + 60)
+            forgery.add("fault", end + 2, what=stop, at=boat, end=end + 3)
+            forgery.add("start", end + 3, at=boat)
+            forgery.call(boat, end + 25, "activate", forgery.sick)
+            self.assertEqual(breaches(reverts.a_rolled_back_version_never_runs_again, forgery.events), times)
+
     def test_not_with_a_neighbour_in_range(self):
         self.assertEqual(self.breaches(["disk", "second_disk"], alone=False), 1)
 

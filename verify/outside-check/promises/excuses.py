@@ -8,7 +8,7 @@ from typing import Any
 from events import UNWRITABLE, Event
 from record import Record
 
-BOAT_FORGOT = "a boat lost both places, or could write to neither, and was alone"
+BOAT_FORGOT = "a boat lost both places, or lost power while it could write to neither, and was alone"
 SHORE_FORGOT = "shore lost both places, or could write to neither"
 NO_MODEL = "no sound model was left that the detector could be given"
 UNSURE = "a boat could not know what its detector had, and could not wait to find out"
@@ -25,9 +25,17 @@ def forgot_rollback(
     """`times` are those at which the station was seen to know of it."""
     if any(r.survives(at, known, t) for known in times):
         return None
+    if at != "shore" and any(is_in_memory(r, at, known, t) for known in times):
+        return None
     if r.could_have_been_told(at, version, t, by_the_daemon):
         return None
     return SHORE_FORGOT if at == "shore" else BOAT_FORGOT
+
+
+def is_in_memory(r: Record, boat: str, known: float, t: float) -> bool:
+    """A boat keeps a rollback in shared memory until a place has taken it, and that outlasts a daemon."""
+    has_its_places = all(r.on_disk(boat, known, t, kind) for kind in ["disk", "second_disk"])
+    return has_its_places and not r.faults(boat, ["off"], known, t)
 
 
 def no_model(r: Record, boat: str, since: float, until: float) -> Any:
