@@ -17,4 +17,4 @@ those that some boat is still to run, and a boat's own releases come before any 
 `trials_on_one_boat_leave_the_controls_their_baselines` in `verdict`.
 
 **What is left.** A control has no baseline for the oldest if over six stages of versions in service want one at once. The boats
-that run such a version keep theirs, so its fall raises an alert.
+that run such a version keep theirs, so its fall raises an alert. `a_control_follows_seven_versions_in_service` is expected to fail.

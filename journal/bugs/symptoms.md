@@ -67,10 +67,9 @@ the release is to blame.
   on the old version.
 - The canaries go silent, or only pinned ones crash, and a gate or a pause keeps shore from drawing more boats.
 - The boats that the canaries should be compared with are all cut off.
-- The release silences its boats, and either no neighbours report that, or a newer release stages the same boats within
-  two minutes.
+- The release silences its boats, and no neighbours report that, or none heard which version they were loading.
 - The boats have no baseline, because `health` did not work on the old version.
-- Two live releases watch more than four metrics between them.
+- Over six stages of versions in use want a baseline of the same controls.
 - The release's `check` keeps `health` from running.
 
 **Shore can recall a good release** in the cases below. Publish it again under a higher number.

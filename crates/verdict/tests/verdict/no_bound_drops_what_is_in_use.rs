@@ -1,5 +1,6 @@
 //! A report has room for four metrics and six baselines, and a boat keeps 256 names. None of that hides a fall.
 
+use driftnet_base::BoatId;
 use driftnet_verdict::*;
 
 use crate::{
@@ -116,5 +117,44 @@ fn versions_that_wait_do_not_crowd_out_the_baseline_of_the_one_that_runs() {
             voyage.sail(100, |_| 0.7);
         }
         assert!(!voyage.boats[0].logbook.has_fallen(), "with {waiting} waiting");
+    }
+}
+
+/// Each version is on trial on a boat of its own.
+fn follows_the_oldest_of(versions: u16) -> bool {
+    let mut voyage = Voyage::new(12);
+    let signed_at = Clock(voyage.now);
+    for boat in 1..=versions {
+        voyage.pin(u64::from(boat) + 1, &[boat]);
+        voyage.sail(10, |_| WELL);
+    }
+    voyage.boats[11].logbook.measurements(time(voyage.now)).follows(signed_at)
+}
+
+#[test]
+fn a_control_follows_six_versions_in_service() {
+    assert!(follows_the_oldest_of(6));
+}
+
+/// What is left of journal/bugs/29.41.
+#[test]
+#[should_panic(expected = "it has no room")]
+fn a_control_follows_seven_versions_in_service() {
+    assert!(follows_the_oldest_of(7), "it has no room");
+}
+
+#[test]
+fn strangers_do_not_crowd_out_a_mates_word() {
+    for strangers in [256, 257, 1000] {
+        let mut voyage = Voyage::new(12);
+        voyage.has_last_words = true;
+        voyage.pin(2, CANARIES);
+        voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+        voyage.sail(0, |_| WELL);
+        for boat in &mut voyage.boats {
+            (0..strangers).for_each(|at| boat.logbook.note_in_hand(time(voyage.now), BoatId(100 + at), 1));
+        }
+        CANARIES.iter().for_each(|&boat| voyage.die_loading(boat, 2));
+        assert!(voyage.recalls(2, 150, |_| WELL), "with {strangers} strangers");
     }
 }
