@@ -125,7 +125,9 @@ fn a_holdback_is_named_when_the_rollout_is_complete_and_its_end_adds_no_other_bo
     let mut sea = Sea::calm();
     let (picks, hold_back) = (label(&mut sea, 100), Some(HoldBack { percent: None, for_s: 900 }));
     let mut sea = sea.begin(Plan { picks, hold_back, ..plan(&[100.0]) });
-    check!(sea, sea.sail_until(15 * MINUTE, well, |sea| sea.running(NEW).len() > 94 / 2).is_some());
+    let most_have_switched =
+        |sea: &Sea| 2 * sea.running(NEW).iter().filter(|&&boat| boat <= 100).count() > 94;
+    check!(sea, sea.sail_until(15 * MINUTE, well, most_have_switched).is_some());
     let until_unix_s = sea.shore.view().unix_s + 900;
     check!(sea, sea.sail_until(15 * MINUTE, well, Sea::is_complete).is_some());
     let held = Vec::from_iter((1..=100).filter(|boat| !sea.canaries().contains(boat)));
