@@ -15,6 +15,7 @@ mod radio;
 mod recent;
 mod slots;
 mod spells;
+mod suspensions;
 mod time;
 mod token_bucket;
 mod trickle;
@@ -33,6 +34,7 @@ pub use radio::{CAP_WINDOW, LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind, RadioNu
 pub use recent::Recent;
 pub use slots::ControlSlots;
 pub use spells::{Rests, Spells};
+pub use suspensions::Suspensions;
 pub use time::{Time, backoff, millis, seconds};
 pub use token_bucket::TokenBucket;
 pub use trickle::Trickle;

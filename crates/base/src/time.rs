@@ -14,6 +14,11 @@ pub struct Time(pub u64);
 impl Time {
     pub const NEVER: Self = Self(u64::MAX);
 
+    /// The moment that is so much earlier, or else the first that there is.
+    pub fn back_by(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span.as_micros() as u64))
+    }
+
     /// A random moment between `least` and `most` after this one.
     pub fn between(self, rng: &mut Rng, least: Duration, most: Duration) -> Self {
         Self(rng.u64((self + least).0..=(self + most).0))

@@ -38,6 +38,8 @@ use super::{
 /// One turn of the loop reads at most this many datagrams from each radio, so that neither slow reviews nor a flood can
 /// shut out the rest.
 const DATAGRAMS_A_TURN: usize = 64;
+/// Shorter suspensions are left to add up.
+const LEAST_SUSPENSION: Duration = Duration::from_secs(1);
 
 pub struct ProtocolLoop {
     pub node: shore::Station,
@@ -86,6 +88,9 @@ impl ProtocolLoop {
             let due = self.sharers.iter().map(Sharer::deadline).fold(self.node.poll_timeout(), Time::min);
             let timeout = self.clock.until(due.min(question_at)).min(watchdog.time_left());
             let ready = inbox.sleep(self.radios.sockets(), timeout)?;
+            if let Some(length) = self.clock.take_suspension() {
+                self.node.handle_suspension(self.clock.now(), length);
+            }
             self.node.set_wall_clock(self.clock.now(), unix_s());
             self.node.handle_time_of_day(self.clock.now(), unix_micros());
             self.node.handle_host_clocks(self.clock.now(), self.clock.of_host());
@@ -268,22 +273,37 @@ fn unix_micros() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
-/// Monotonic: setting the wall clock changes nothing but the log's timestamps.
-pub struct Clock(Instant, BootId);
+/// Monotonic: setting the wall clock changes nothing but the log's timestamps. It stands still in a suspension.
+pub struct Clock {
+    began: Instant,
+    boot: BootId,
+    /// How far the kernel's boot clock, which runs on in a suspension, is known to be ahead.
+    boot_clock_lead: Duration,
+}
 
 impl Clock {
     /// If the kernel does not name its boot, this run's uptimes are compared with no other's.
     pub fn start() -> Result<Self> {
         let boot = boot_clock::this_boot().map(|name| Hash::of(name.as_bytes()).short() as u32);
-        Ok(Self(Instant::now(), BootId(boot.or_else(|_| getrandom::u32())?)))
+        let boot = BootId(boot.or_else(|_| getrandom::u32())?);
+        Ok(Self { began: Instant::now(), boot, boot_clock_lead: boot_clock::since_boot() })
+    }
+
+    /// How long the computer has been suspended since the last time that this said so. The clocks are read in such an order,
+    /// here and at the start, that a delay between the readings cannot pass for a suspension.
+    fn take_suspension(&mut self) -> Option<Duration> {
+        let lead = boot_clock::since_boot().saturating_sub(self.began.elapsed());
+        let length = lead.checked_sub(self.boot_clock_lead).filter(|it| *it >= LEAST_SUSPENSION)?;
+        self.boot_clock_lead = lead;
+        Some(length)
     }
 
     fn of_host(&self) -> HostClocks {
-        HostClocks { boot: self.1, uptime: boot_clock::since_boot(), unix_s: unix_s() }
+        HostClocks { boot: self.boot, uptime: boot_clock::since_boot(), unix_s: unix_s() }
     }
 
     pub fn now(&self) -> Time {
-        Time(0) + self.0.elapsed()
+        Time(0) + self.began.elapsed()
     }
 
     fn until(&self, time: Time) -> Duration {

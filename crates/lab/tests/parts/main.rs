@@ -21,6 +21,7 @@ mod a_report_has_room_for_what_is_watched;
 mod a_restore_forgets_no_order;
 mod a_rollout_keeps_to_its_plan;
 mod a_stage_is_a_set_of_boats;
+mod a_suspension_makes_no_news_fresh;
 mod a_version_keeps_its_pause_and_its_rules;
 mod a_version_that_keeps_health_from_starting;
 mod an_all_clear_needs_the_boats_own_word;

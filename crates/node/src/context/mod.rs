@@ -8,7 +8,7 @@ mod timers;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Position, Rng, Time};
+use driftnet_base::{BoatId, Position, Rng, Suspensions, Time};
 use driftnet_release::{FrameKey, Obedience};
 
 pub(crate) use self::prover::{Proven, Prover};
@@ -35,6 +35,7 @@ pub(crate) struct Context {
     pub fix: Option<(Time, Position)>,
     /// How far the host's wall clock is ahead of `now`, in microseconds.
     pub wall_clock_lead: Option<u64>,
+    pub suspensions: Suspensions,
     /// Whether the operator has paused deliveries, and what reports are to say of that order.
     pub is_paused: bool,
     pub obedience: Obedience,
@@ -53,6 +54,7 @@ impl Context {
             gained: None,
             lacks_chunks: false,
             fix: None,
+            suspensions: Suspensions::default(),
             wall_clock_lead: None,
             is_paused: false,
             obedience: Obedience::Unordered,

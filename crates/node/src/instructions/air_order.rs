@@ -97,6 +97,11 @@ impl LatestAirOrder {
         Some(PassedOrder { signed: signed.clone(), lease_s, left_s })
     }
 
+    /// So much time has passed that the station's clock did not count.
+    pub fn run_lease_down(&mut self, by: Duration) {
+        self.taken.iter_mut().for_each(|it| it.lease_ends_at = it.lease_ends_at.back_by(by));
+    }
+
     /// Drops an order that a rotation has voided. Shore then signs its own again.
     pub fn follow(&mut self, trust: &Trust) {
         if std::mem::replace(&mut self.epoch, trust.epoch()) != trust.epoch() {

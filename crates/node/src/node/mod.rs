@@ -20,6 +20,7 @@ mod spares;
 mod split;
 mod status;
 mod summaries;
+mod suspension;
 mod tracks;
 
 use std::{collections::BTreeMap, time::Duration};

@@ -177,7 +177,7 @@ impl Node {
             neighbours: interface.neighbours.count() as u32,
             hops_to_shore: Some(interface.neighbours.direct_hops()).filter(|&hops| hops < UNREACHABLE),
             carries_reports: interface.place == self.interfaces.homeward().place,
-            silent_for_s: interface.heard_at.map(|at| (self.cx.now - at).as_secs()),
+            silent_for_s: interface.heard_at.map(|at| self.true_age(self.cx.now, self.cx.now - at).as_secs()),
             is_busy: interface.egress.is_busy(self.cx.now),
             strays: interface.strays,
         }

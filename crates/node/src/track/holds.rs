@@ -19,6 +19,11 @@ pub struct CrewsHold {
 }
 
 impl Track {
+    /// The computer was suspended, so `may_switch` may no longer say what it did.
+    pub fn note_woken(&mut self, now: Time) {
+        self.activator.note_woken(now);
+    }
+
     /// A slow second place may bring a later lease, which takes the place of the first.
     pub fn resume_hold(&mut self, now: Time, hold: CrewsHold) {
         self.activator.set_crews_hold(now + hold.left);

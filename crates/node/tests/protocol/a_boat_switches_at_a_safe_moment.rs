@@ -100,6 +100,27 @@ fn a_detector_that_activate_could_not_reach_may_still_be_at_work() {
 }
 
 #[test]
+fn a_yes_from_before_a_suspension_is_asked_for_once_more() {
+    for (is_suspended, runs) in [(false, 3), (true, 2)] {
+        let say_yes_once = |boat: &mut Aboard, seconds, then: Option<Answer>| {
+            let mut first = Some(Answer::Passed);
+            boat.pass(seconds, |hook, version| match hook {
+                Hook::MaySwitch => first.take().or(then),
+                _ => obeys(hook, version),
+            });
+        };
+        let mut boat = waiting();
+        say_yes_once(&mut boat, 3, None);
+        assert!(boat.is_calling(Hook::MaySwitch, 3));
+        if is_suspended {
+            boat.bench.node.handle_suspension(boat.bench.now, Duration::from_secs(3600));
+        }
+        say_yes_once(&mut boat, 10, NO);
+        assert_eq!(boat.has, Some(runs));
+    }
+}
+
+#[test]
 fn what_rots_during_the_wait_is_repaired_and_not_blamed() {
     let mut boat = waiting();
     boat.corrupt(3);

@@ -93,6 +93,16 @@ fn a_neighbour_can_shorten_a_lease_of_all_the_air_but_not_a_pause() {
 }
 
 #[test]
+fn a_suspension_counts_against_a_lease_of_all_the_air_but_not_against_a_pause() {
+    for (allowance, slept_s, binds) in [(All, 500, true), (All, 600, false), (Paused, 86_400, true)] {
+        let (mut boat, passed) = (Bench::new(), edition(7, allowance, 3600));
+        after(&mut boat, &passed);
+        boat.node.handle_suspension(boat.now, std::time::Duration::from_secs(slept_s));
+        assert_eq!(after(&mut boat, &passed).is_some(), binds, "{allowance:?} after {slept_s} s");
+    }
+}
+
+#[test]
 fn no_renewal_gives_all_the_air_back_to_a_boat_that_has_restarted() {
     let mut boat = Bench::new();
     assert!(after(&mut boat, &edition(7, All, 3600)).is_some());

@@ -22,7 +22,7 @@ mod strays;
 mod view;
 mod vouching;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::Time;
 use driftnet_release::{Record, RecordId, Verified};
@@ -92,6 +92,10 @@ impl Cluster {
     /// Has the shared log read at the next chance.
     pub fn read_now(&mut self) {
         self.log.read_now();
+    }
+
+    pub fn handle_suspension(&mut self, length: Duration) {
+        self.log.run_lease_down(length);
     }
 
     /// Takes whatever the backhaul says of its connections.

@@ -63,7 +63,7 @@ impl Cluster {
         let unreachable = lost.chain(unanswered.iter().map(|address| (address, cx.started, false)));
         let unreachable = unreachable.map(|(name, since, keeps_dropping)| ShoreView {
             name: name.clone(),
-            unreachable_s: Some((now - since).as_secs()),
+            unreachable_s: Some(cx.node.true_age(now, now - since).as_secs()),
             trouble: (keeps_dropping || now - since >= SHORE_ALERT_DELAY).then_some(Trouble::Unreachable),
             ..ShoreView::default()
         });

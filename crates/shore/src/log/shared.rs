@@ -4,7 +4,7 @@
 //! log still ends where its writer had read to. So whoever wrote a batch knew every earlier one, however slow it was, and
 //! whatever it believed about who leads.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::Time;
@@ -170,6 +170,12 @@ impl SharedLog {
     /// Whether a majority has answered so lately that a lease from then still holds.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.current_as_of.is_some_and(|at| now - at < LEASE)
+    }
+
+    /// So much time has passed that this shore's clock did not count, though etcd's did.
+    pub fn run_lease_down(&mut self, by: Duration) {
+        self.current_as_of.iter_mut().chain(&mut self.sent_at).for_each(|at| *at = at.back_by(by));
+        self.read_now();
     }
 
     /// Whether a read that began no earlier has come to the end of a complete log.

@@ -1,5 +1,7 @@
 //! Shore among its peers: the gateways, any other shores, and their shared log. [`cluster`] has the rules for several.
 
+use std::time::Duration;
+
 use driftnet_base::Time;
 use driftnet_node::{Ticket, Unconfirmed};
 use driftnet_release::{ReleaseId, TrackName};
@@ -44,6 +46,10 @@ impl Shore {
 
     pub(super) fn read_shared_log_now(&mut self) {
         self.cluster.iter_mut().for_each(Cluster::read_now);
+    }
+
+    pub(crate) fn run_lead_down(&mut self, by: Duration) {
+        self.cluster.iter_mut().for_each(|cluster| cluster.handle_suspension(by));
     }
 
     pub(crate) fn begin_question(&mut self, now: Time) {

@@ -46,6 +46,7 @@ impl Shore {
         let shown = fleet
             .into_iter()
             .filter(|(it, reverts)| trust.is_run_by(track.name, it.id) || reverts.are_owed());
+        let shown_s = |age| cx.node.true_age(now, age).as_secs();
         let boats = shown.map(|(member, reverts)| {
             let (id, reports) = (member.id, track.reports);
             let (silence, no_fallback) = (reports.silence(id, now), alerts::no_fallback(track, id));
@@ -57,15 +58,15 @@ impl Shore {
                 is_off_track: !trust.is_run_by(track.name, id),
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
                 report: reports.report(id).map(|it| as_shown(it, hold_order)),
-                heard_s_ago: reports.age(id, now).map(|age| age.as_secs()),
+                heard_s_ago: reports.age(id, now).map(shown_s),
                 radios: reports.report(id).map(|it| it.radios.clone()).unwrap_or_default(),
                 may_switch: reports.report(id).map(|it| it.health.may_switch).unwrap_or_default(),
                 is_waived: on_trial.is_some_and(|(release, _)| ledger.waives(release, id)),
                 is_current: reports.since_start(id).is_some(),
-                last_ran: reports.last_ran(id).map(|it| (it.state, (now - it.written_by).as_secs())),
+                last_ran: reports.last_ran(id).map(|it| (it.state, shown_s(now - it.written_by))),
                 rolled_back_stages: reverts.exposed_to,
                 has_left: reverts.has_left,
-                quiet_s: silence.unwrap_or(now - cx.started).as_secs(),
+                quiet_s: shown_s(silence.unwrap_or(now - cx.started)),
                 is_lost: lost.contains(&id),
                 unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
                 baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),

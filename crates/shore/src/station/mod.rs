@@ -5,6 +5,7 @@ mod boat;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Deref, DerefMut},
+    time::Duration,
 };
 
 use driftnet_base::Time;
@@ -60,6 +61,14 @@ impl Station {
     /// What shore's driver is to keep outside both places, if it may replace the last one now.
     pub fn bookmark(&self) -> Option<Bookmark> {
         if let Self::Shore(shore) = self { shore.bookmark() } else { None }
+    }
+
+    /// Works as [`Node::handle_suspension`]. One of several shores may also have lost the lead.
+    pub fn handle_suspension(&mut self, now: Time, length: Duration) {
+        if let Self::Shore(shore) = self {
+            shore.run_lead_down(length);
+        }
+        self.deref_mut().handle_suspension(now, length);
     }
 
     /// Call whenever the wall clock may have been set.

@@ -31,6 +31,8 @@ pub(super) struct Moment {
     /// The release that has passed its `check`, and has yet to be swapped in.
     checked: Option<ReleaseId>,
     wait: Option<Wait>,
+    /// When the computer last woke from a suspension. No earlier yes counts.
+    woke_at: Time,
 }
 
 /// Lasts from the first "not now" until the version has loaded, or is no longer the next.
@@ -74,7 +76,11 @@ impl Activator {
     /// Call at the start if the track has the command, with the wait that an earlier run has saved.
     pub fn ask_before_switching(&mut self, now: Time, saved: Option<(Version, Duration)>) {
         let wait = saved.map(|(version, waited)| Wait::new(now, version, waited));
-        self.moment = Moment { has_command: true, checked: None, wait };
+        self.moment = Moment { has_command: true, wait, ..Moment::default() };
+    }
+
+    pub fn note_woken(&mut self, now: Time) {
+        self.moment.woke_at = now;
     }
 
     /// Takes the version that the boat is to move to next, whether or not its turn has come.
@@ -170,7 +176,7 @@ impl Activator {
 
     /// Call once the offer is saved. Only one yes is doubted, or a slow command would never do.
     pub(super) fn swap_if_still_safe(&mut self, now: Time, out: &mut Outputs, change: Change) {
-        if change.asked_at.is_some_and(|at| now - at > YES_LASTS) {
+        if change.asked_at.is_some_and(|at| now - at > YES_LASTS || at < self.moment.woke_at) {
             let change = Change { asked_at: None, is_offered: true, ..change };
             return self.begin_step(now, out, change, Step::Ask { is_verified: true });
         }
