@@ -89,7 +89,7 @@ pub use self::{
     station::Station,
     timers::WITNESS_TIMEOUT,
     view::{
-        AirOrderView, BoatLog, BoatView, Displaced, Event, FleetView, HoldOrder, HoldView, PauseView,
-        ShoreView, TrialView, Unapproved,
+        AirOrderView, Barred, BoatLog, BoatView, Callers, Displaced, Event, FleetView, HoldOrder, HoldView,
+        PauseView, ShoreView, TrialView, Unapproved,
     },
 };

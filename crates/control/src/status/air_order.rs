@@ -1,7 +1,7 @@
 //! What `status`, the audit log and the dashboard say of an order about the air.
 
 use driftnet_release::Allowance;
-use driftnet_shore::{AirOrderView, OrderedAir};
+use driftnet_shore::{AirOrderView, BoatView, FleetView, OrderKind, OrderedAir, Role, Unproven};
 use serde::Serialize;
 
 use super::words::{names, span};
@@ -43,6 +43,14 @@ pub fn lines(order: &AirOrderView) -> Vec<String> {
     lines
 }
 
+/// Whether deliveries are paused, and the boat has said that it obeys that.
+pub(super) fn pauses(fleet: &FleetView, boat: &BoatView) -> bool {
+    let pause = fleet.air_order.as_ref().filter(|it| it.allowance == Allowance::Paused);
+    pause.is_some_and(|it| {
+        [&it.unconfirmed, &it.unable, &it.ended].iter().all(|boats| !boats.contains(&boat.name))
+    })
+}
+
 pub(super) fn entry(order: &OrderedAir) -> String {
     let (length, again) = (span(order.length_s.into()), if order.is_repeat { " again" } else { "" });
     let what = match order.allowance {
@@ -67,9 +75,14 @@ pub struct AirOffer {
     label: String,
     consequence: &'static str,
     warning: Option<&'static str>,
+    /// The least role that may give the order.
+    role: Role,
 }
 
-pub fn offers() -> Vec<AirOffer> {
+pub fn offers(fleet: &FleetView) -> Vec<AirOffer> {
+    if matches!(fleet.may_be_old, Some(Unproven::CutOff { .. })) {
+        return Vec::new();
+    }
     let allowances = [Allowance::Paused].into_iter().chain(OFFERED_CAPS.map(Allowance::Capped));
     let offer = |allowance| {
         let (label, consequence) = match allowance {
@@ -83,7 +96,7 @@ pub fn offers() -> Vec<AirOffer> {
             ),
             Allowance::All => (
                 "Give deliveries all the air".into(),
-                "This needs the role admin. It ends on a boat that restarts, or hears nothing from shore for ten minutes.",
+                "It ends on a boat that restarts, or hears nothing from shore for ten minutes.",
             ),
             Allowance::Usual => ("Resume deliveries".into(), "This ends any order about deliveries."),
         };
@@ -92,6 +105,7 @@ pub fn offers() -> Vec<AirOffer> {
             label,
             consequence,
             warning: (allowance == Allowance::All).then_some(ALL_AIR_WARNING),
+            role: OrderKind::of_air(allowance).properties().role,
         }
     };
     allowances.chain([Allowance::All, Allowance::Usual]).map(offer).collect()

@@ -1,5 +1,6 @@
 //! What `status` says of the rule of two people, and the words for a plan that is approved.
 
+use driftnet_release::Version;
 use driftnet_shore::{FleetView, Plan, Unapproved};
 use humantime::format_duration;
 
@@ -36,7 +37,12 @@ pub fn about(Unapproved { digest, publishers, .. }: &Unapproved) -> String {
 }
 
 /// All that makes a plan wide or quick. It may have settings from earlier orders, which the approver must see.
-pub fn plan(Plan { stages, watch, gate, picks, hold_back, .. }: &Plan) -> String {
+pub fn plan(
+    fleet: &FleetView,
+    version: Version,
+    Plan { stages, watch, gate, picks, hold_back, .. }: &Plan,
+) -> String {
+    let held = hold_back.map(|it| (it.boats(fleet.audience(version).count()), it.for_s));
     let boats = |what, names: &[String]| {
         (!names.is_empty()).then(|| format!("{what} {}", words::names(names.iter().map(String::as_str))))
     };
@@ -47,10 +53,12 @@ pub fn plan(Plan { stages, watch, gate, picks, hold_back, .. }: &Plan) -> String
         Some(format!("a soak of {}", format_duration(watch.soak()))),
         Some(if *gate { "a gate after each" } else { "no gates" }.into()),
         Some(format!("recalled if worse in {}", watched.join(" or "))),
-        Some(
-            hold_back
-                .map_or("no holdback".into(), |it| format!("a holdback of {}", words::span(it.for_s.into()))),
-        ),
+        Some(match held {
+            None | Some((0, _)) => "no holdback".into(),
+            Some((boats, for_s)) => {
+                format!("a holdback of {} for {}", words::boats(boats), words::span(for_s.into()))
+            }
+        }),
         (!picks.labels.is_everyone()).then(|| format!("with {}", picks.labels)),
         boats("pinned:", &picks.pin),
         boats("excluded:", &picks.exclude),

@@ -8,7 +8,7 @@ use driftnet_shore::BoatView;
 use serde::Serialize;
 
 use super::{
-    diagnosis,
+    air_order, diagnosis,
     overview::{Facts, Tone},
     radios,
     unreverted::Unreverted,
@@ -85,7 +85,7 @@ impl<'a> Boat<'a> {
         });
         let running = report.and_then(|report| report.state.running);
         let without_model = facts.is_no_model(running);
-        let state = words::state(view, without_model);
+        let state = words::state(view, without_model, air_order::pauses(facts.fleet, view));
         Self {
             view,
             id: view.id,

@@ -2,7 +2,7 @@
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::verdict::cohort_size;
-use driftnet_release::{Description, Version};
+use driftnet_release::{Allowance, Description, Version, Waiting};
 use driftnet_shore::{AuditAction, Ending, FleetView, Rollout};
 use serde::Serialize;
 
@@ -138,7 +138,15 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
     let first = format!("To release a newer one: driftnet publish{}", fleet.track.flag());
     let no_model = "This track has no factory model, so a boat that has no other version stops its detector.";
     let waits = release.staged_percent < 100.0 && rollout.is_none_or(|rollout| rollout.plan.gate);
-    let is_blocked = rollout.is_some() && fleet.awaits_approval(version);
+    let is_blocked = fleet.awaits_approval(version);
+    let is_replaced = rollout.is_none()
+        && release.staged_percent < 100.0
+        && fleet.history.endings.get(&version) == Some(&Ending::Superseded);
+    let replaced = format!(
+        "Another version's rollout took its place. To go on: driftnet {} {version}{}",
+        if fleet.needs_two_people { "approve" } else { "rollout" },
+        fleet.track.flag()
+    );
     let (tone, word, detail) = match judgement.map(|it| it.state) {
         _ if facts.is_no_model(Some(version)) => (Tone::Warning, "Detectors stopped", no_model),
         _ if version == Version::FACTORY => (Tone::Newest, "Factory model", &*first),
@@ -149,11 +157,14 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
         }
         Some(State::InDoubt) => (Tone::Warning, "In doubt", &*verdict),
         _ if is_complete(fleet, version) => (Tone::Newest, "Complete", "Shore keeps watching it."),
+        Some(_) if is_replaced => (Tone::Warning, "Rollout ended", &*replaced),
         Some(State::Soaking) => soaking(fleet, version),
         Some(State::Healthy) if is_blocked => (Tone::Newest, "Healthy", "The next stage waits for approval."),
         Some(State::Healthy) if waits => (Tone::Newest, "Healthy", "The next stage waits for you."),
         Some(State::Healthy) => (Tone::Newest, "Healthy", "Shore keeps watching it."),
-        None if is_blocked => (Tone::Warning, "Not approved", "No stage is signed until it is approved."),
+        None if is_blocked => {
+            (Tone::Warning, "Awaits approval", "No stage is signed until a second person approves it.")
+        }
         None if rollout.is_some() => {
             (Tone::Holding, "Starting", "Shore is about to weigh the first reports.")
         }
@@ -165,12 +176,18 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
 
 /// Nothing soaks until a staged boat runs the release.
 fn soaking(fleet: &FleetView, version: Version) -> (Tone, &'static str, &'static str) {
-    let states =
-        || fleet.boats.iter().filter(|boat| boat.staged).filter_map(|boat| Some(boat.report.as_ref()?.state));
-    if states().any(|state| state.running == Some(version)) {
+    let staged =
+        || fleet.boats.iter().filter(|it| it.staged).filter_map(|it| Some(it.report.as_ref()?.state));
+    let holders =
+        Vec::from_iter(staged().filter(|state| state.newest == version && state.held_percent == 100));
+    if staged().any(|state| state.running == Some(version)) {
         (Tone::Holding, "Soaking", "No verdict until this stage's boats have reported a whole soak.")
-    } else if states().any(|state| state.newest == version && state.held_percent == 100) {
+    } else if !holders.is_empty() && holders.iter().all(|state| state.waiting == Some(Waiting::Held)) {
+        (Tone::Holding, "Waiting", "Each staged boat that holds it is on hold, or waits for a safe moment.")
+    } else if !holders.is_empty() {
         (Tone::Holding, "Installing", "The first staged boats hold it, and none runs it yet.")
+    } else if fleet.air_order.as_ref().is_some_and(|it| it.allowance == Allowance::Paused) {
+        (Tone::Warning, "Deliveries paused", "No staged boat has said that it holds it.")
     } else {
         (Tone::Holding, "Delivering", "No staged boat has said that it holds it.")
     }
@@ -179,15 +196,24 @@ fn soaking(fleet: &FleetView, version: Version) -> (Tone, &'static str, &'static
 impl Stage {
     fn new(facts: &Facts, release: &ReleaseStatus, percent: f64) -> Self {
         let trial = facts.fleet.trial_of(release.version).zip(facts.judgement.as_ref());
+        let audience = || facts.fleet.audience(release.version);
+        let size = cohort_size(audience().count(), percent);
+        let reports = audience().filter_map(|boat| boat.report.as_ref());
+        let running = reports.filter(|it| it.state.running == Some(release.version)).count();
+        // A stage that shore has passed or found healthy may still have boats that wait, or are away.
+        let passed = |word: &str| match running >= size {
+            true => (1.0, Tone::Newest, word.into()),
+            false => {
+                (running as f64 / size as f64, Tone::Holding, format!("{running} of {size} known to run it"))
+            }
+        };
         let (done, tone, text) = match trial {
             _ if percent > release.staged_percent => (0.0, Tone::Older, "Not signed".into()),
             _ if percent < release.staged_percent || is_complete(facts.fleet, release.version) => {
-                (1.0, Tone::Newest, "Done".into())
+                passed("Done")
             }
             None => (0.0, Tone::Holding, "Signed".into()),
-            Some((_, judgement)) if judgement.state == State::Healthy => {
-                (1.0, Tone::Newest, "Healthy".into())
-            }
+            Some((_, judgement)) if judgement.state == State::Healthy => passed("Healthy"),
             Some((trial, judgement)) => {
                 let ((soaked, all), soak) = (judgement.soaked, words::span(trial.watch.soak_s.into()));
                 (
@@ -197,12 +223,6 @@ impl Stage {
                 )
             }
         };
-        Self {
-            percent,
-            boats: words::boats(cohort_size(facts.fleet.audience(release.version).count(), percent)),
-            done,
-            tone,
-            text,
-        }
+        Self { percent, boats: words::boats(size), done, tone, text }
     }
 }

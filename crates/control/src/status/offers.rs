@@ -6,7 +6,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
 use driftnet_release::verdict::cohort_size;
-use driftnet_shore::{Alert, HoldBack, Order, Plan, Rollout, Shown, Unproven};
+use driftnet_shore::{Alert, Callers, HoldBack, Order, Plan, Role, Rollout, Shown, Unproven};
 use serde::Serialize;
 
 use super::{
@@ -20,6 +20,16 @@ use super::{
 
 #[derive(Serialize)]
 pub struct Offer {
+    #[serde(flatten)]
+    question: Question,
+    /// The least role that may give the order.
+    role: Role,
+    /// Those who may not give it though they have the role.
+    barred: Callers,
+}
+
+#[derive(Serialize)]
+struct Question {
     version: Version,
     label: String,
     tone: Option<Tone>,
@@ -49,22 +59,27 @@ pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
     offers.extend(approve(facts).filter(|_| is_current && facts.fleet.recovered));
     offers.extend(waive(facts).filter(|_| is_current && facts.fleet.recovered));
     offers.extend(rollbacks(facts, subject.version, is_current));
-    offers
+    let offer = |question: Question| Offer {
+        role: question.order.properties().role,
+        barred: facts.fleet.barred.from(&question.order),
+        question,
+    };
+    offers.into_iter().map(offer).collect()
 }
 
-fn pause(version: Version) -> Offer {
-    Offer {
+fn pause(version: Version) -> Question {
+    Question {
         version,
         label: "Pause".into(),
         tone: None,
         question: format!("Pause the rollout of version {version}?"),
-        consequence: "Shore signs no more stages. It still rolls the version back if it is sick.".into(),
+        consequence: "Shore signs no more stages, and no staged boat switches once it has heard of this. A sick version is still rolled back.".into(),
         warning: None,
         order: Order::Pause(version),
     }
 }
 
-fn resume(rollout: &Rollout, staged: f64, next: Option<f64>, is_approved: bool) -> Offer {
+fn resume(rollout: &Rollout, staged: f64, next: Option<f64>, is_approved: bool) -> Question {
     let consequence = match next {
         None => "Every stage is signed. The rollout ends once this one is healthy.".into(),
         Some(next) if !is_approved => format!("The stage of {next}% still waits for approval."),
@@ -74,7 +89,7 @@ fn resume(rollout: &Rollout, staged: f64, next: Option<f64>, is_approved: bool) 
         }
         Some(_) => "Shore signs the next stage as soon as this one is healthy.".into(),
     };
-    Offer {
+    Question {
         version: rollout.version,
         label: "Resume".into(),
         tone: None,
@@ -86,12 +101,12 @@ fn resume(rollout: &Rollout, staged: f64, next: Option<f64>, is_approved: bool) 
 }
 
 /// Shore refuses the order if the stage or the verdict has changed since.
-fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
+fn promote(facts: &Facts, version: Version, percent: f64) -> Question {
     let boats = words::boats(cohort_size(facts.fleet.audience(version).count(), percent));
     let summary = facts.judgement_of(version).map_or("none", |judgement| &judgement.summary);
     let verdict =
         facts.fleet.trial_of(version).and_then(|trial| trial.finding.as_ref()).map(|finding| finding.verdict);
-    Offer {
+    Question {
         version,
         label: format!("Promote to {percent}%"),
         tone: None,
@@ -103,20 +118,22 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
 }
 
 /// With the plan that the version has, or else the usual one. The order names every setting, so it is just what was shown.
-fn approve(facts: &Facts) -> Option<Offer> {
+fn approve(facts: &Facts) -> Option<Question> {
     let unapproved = facts.fleet.unapproved.first()?;
     let (version, usual) =
         (unapproved.version, Plan { hold_back: Some(HoldBack::default()), ..Plan::default() });
     let plan = facts.fleet.rollout_of(version).map_or(usual, |it| it.plan.clone());
-    Some(Offer {
+    let replaced = facts.rollout().map(|it| it.version).filter(|&it| it != version);
+    let ends = replaced.map(|it| format!(" This ends the rollout of version {it}.")).unwrap_or_default();
+    Some(Question {
         version,
         label: format!("Approve version {version}"),
         tone: None,
         question: format!("Approve version {version}, and roll it out?"),
         consequence: format!(
-            "{} The plan: {}. `driftnet approve` takes any other.",
+            "{} The plan: {}. `driftnet approve` takes any other.{ends}",
             approval::about(unapproved),
-            approval::plan(&plan)
+            approval::plan(facts.fleet, version, &plan)
         ),
         warning: Some("Compare the digest with that of the model which you have reviewed."),
         order: Order::Approve(unapproved.digest.clone(), Order::Begin(version, plan).into()),
@@ -124,18 +141,18 @@ fn approve(facts: &Facts) -> Option<Offer> {
 }
 
 /// A boat whose command says no has a reason, so only those on which it keeps failing are offered.
-fn waive(facts: &Facts) -> Option<Offer> {
+fn waive(facts: &Facts) -> Option<Question> {
     let version = facts.fleet.trial.as_ref()?.version;
     let failing =
         facts.fleet.boats.iter().filter(|it| it.staged && it.may_switch.is_failing() && !it.is_waived);
     let names = Some(Vec::from_iter(failing.map(|boat| boat.name.clone()))).filter(|it| !it.is_empty())?;
-    Some(Offer {
+    Some(Question {
         version,
         label: format!("Waive on {}", words::boats(names.len())),
         tone: None,
         question: format!("Let {} switch to version {version} without asking?", words::boats(names.len())),
         consequence: format!(
-            "`may_switch` keeps failing on {}. This cannot be undone. It needs an admin's token, or `driftnet waive` at shore.",
+            "`may_switch` keeps failing on {}. This cannot be undone.",
             words::names(names.iter().map(String::as_str))
         ),
         warning: Some("They switch as soon as they hear of it, even in the middle of a survey line."),
@@ -145,7 +162,7 @@ fn waive(facts: &Facts) -> Option<Offer> {
 
 /// Every live version that boats run has a button. It is red if the operator is advised to roll that version back, or else
 /// if the version is the one on its way. A red button for any other would be taken for that one's.
-fn rollbacks(facts: &Facts, subject: Version, is_current: bool) -> Vec<Offer> {
+fn rollbacks(facts: &Facts, subject: Version, is_current: bool) -> Vec<Question> {
     let on_trial = facts.fleet.trial.as_ref().map(|trial| trial.version);
     let judged = on_trial.filter(|_| facts.judgement.as_ref().is_some_and(|it| it.is_trouble()));
     let mut red: BTreeSet<_> = facts.fleet.alerts.iter().filter_map(suspect).chain(judged).collect();
@@ -162,7 +179,7 @@ fn rollbacks(facts: &Facts, subject: Version, is_current: bool) -> Vec<Offer> {
     let offer = |version| {
         let recalled = facts.recall.as_ref().filter(|it| it.falls_back_to(version));
         let recalled = recalled.map(|it| format!("Version {} is rolled back already. ", it.version));
-        Offer {
+        Question {
             version,
             label: format!("Roll back {version}"),
             tone: red.contains(&version).then_some(Tone::Trouble),

@@ -28,8 +28,14 @@ pub fn on_track(track: TrackName, text: &str) -> String {
 /// The action, followed by the name of whoever ordered it.
 pub fn entry(entry: &Entry) -> String {
     let who = entry.who.as_ref().map(|who| format!(" ({})", escape_bidi(who)));
+    deed(entry) + &who.unwrap_or_default()
+}
+
+/// All that the entry says, but for who ordered it.
+pub fn deed(entry: &Entry) -> String {
+    let replaces = entry.replaces.map(|version| format!("; that ends the rollout of version {version}"));
     let approved = entry.approved.as_ref().map(|digest| format!("; approved, for the digest {digest}"));
-    super::held_back::with_action(entry) + &approved.unwrap_or_default() + &who.unwrap_or_default()
+    super::held_back::with_action(entry) + &replaces.unwrap_or_default() + &approved.unwrap_or_default()
 }
 
 /// The version that an entry is about. Any other entry is stored with whichever version was then the newest.
@@ -258,7 +264,7 @@ pub fn verdict(finding: &Finding) -> String {
     Judgement::of(finding).summary
 }
 
-pub fn state(boat: &BoatView, is_without_model: bool) -> String {
+pub fn state(boat: &BoatView, is_without_model: bool, are_deliveries_paused: bool) -> String {
     let report = match (boat.no_fallback, &boat.report) {
         (Some(Waiting::Stopped), _) => return unconfirmed(Some(Stop::Confirmed)).into(),
         (Some(_), _) => return unconfirmed(Some(Stop::Failed)).into(),
@@ -268,6 +274,10 @@ pub fn state(boat: &BoatView, is_without_model: bool) -> String {
     let State { running, newest, waiting, .. } = report.state;
     let next = match waiting {
         None => String::new(),
+        // A boat with no model fetches one all the same.
+        Some(Waiting::Downloading) if are_deliveries_paused && running.is_some() && !is_without_model => {
+            format!(", waiting for deliveries of {newest} to resume")
+        }
         Some(Waiting::Downloading) => format!(", downloading {newest}"),
         Some(Waiting::NoStage) => format!(", waiting for a stage of {newest}"),
         Some(Waiting::Installing) => format!(", installing {newest}"),

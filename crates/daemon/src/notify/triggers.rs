@@ -352,6 +352,7 @@ mod tests {
             scores: Default::default(),
             held_back: None,
             approved: None,
+            replaces: None,
             who: Default::default(),
             basis: Default::default(),
         };
@@ -413,6 +414,7 @@ mod tests {
             needs_two_people: false,
             may_have_lost_two_people: false,
             unapproved: Vec::new(),
+            barred: Default::default(),
             displaced: Vec::new(),
             displaced_since_0_4_0: Vec::new(),
         }

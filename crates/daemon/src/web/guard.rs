@@ -33,6 +33,9 @@ use crate::panics;
 
 /// Tells the page whether to offer orders.
 const MAY_ORDER: &str = "driftnet-may-order";
+/// Tell it which: the roles whose orders the caller may give, and the name of the caller's token.
+const ROLES: &str = "driftnet-roles";
+const TOKEN_NAME: &str = "driftnet-token-name";
 const OPERATOR: &str = "driftnet-operator";
 const POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -84,10 +87,14 @@ async fn admit(door: Door, access: &Access, mut request: Request, next: Next) ->
     if let (Some(Who::Token(hash)), Some(ShownToken(shown))) = (&who, request.extensions().get()) {
         shown.get_or_init(|| hash.clone());
     }
-    let may_order = who.as_ref().is_some_and(|who| access.permit(who, Some(Role::Approve)).is_ok());
+    let has = |role: &Role| who.as_ref().is_some_and(|who| access.permit(who, Some(*role)).is_ok());
+    let roles = Vec::from_iter(Role::ALL.into_iter().filter(has).map(|role| role.to_string())).join(" ");
+    let rights = [(MAY_ORDER, has(&Role::Approve).to_string()), (ROLES, roles)];
+    let token = if let Some(Who::Token(hash)) = &who { access.token(hash).ok() } else { None };
+    let token_name =
+        token.and_then(|it| HeaderValue::from_str(&it.name).ok()).map(|name| [(TOKEN_NAME, name)]);
     request.extensions_mut().insert(Visitor { is_plain: matches!(door, Door::Plain(_)), who });
-    Ok(([(MAY_ORDER, may_order.to_string())], panics::contain_future(next.run(request)).await?)
-        .into_response())
+    Ok((rights, token_name, panics::contain_future(next.run(request)).await?).into_response())
 }
 
 fn check_site(door: Door, headers: &HeaderMap) -> Result<(), HttpError> {

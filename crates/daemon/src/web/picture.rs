@@ -63,7 +63,7 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &
         boats: Some(&overview.boats),
         position: status.position,
         delivery: &fleet.delivery,
-        air_offers: air_order::offers(),
+        air_offers: air_order::offers(fleet),
         audit: fleet.audit.iter().rev().map(|entry| Line::new(entry, &status.releases)).collect(),
         recovered: fleet.recovered,
         releases: &status.releases,
@@ -76,7 +76,7 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &
 
 impl Line {
     fn new(entry: &Entry, releases: &[ReleaseStatus]) -> Self {
-        let action = driftnet_control::status::held_back::with_action(entry);
+        let action = words::deed(entry);
         let (first, detail) =
             action.split_once(". ").map_or((&*action, None), |(first, rest)| (first, Some(rest)));
         let version = words::version_of(entry);

@@ -39,7 +39,7 @@ impl Approve {
                         fleet.track.flag()
                     ));
                 }
-                format!(" Shore follows this plan: {}.", approval::plan(plan))
+                format!(" Shore follows this plan: {}.", approval::plan(&fleet, version, plan))
             }
             (None, Some(trial)) => format!(" It is staged to {}%.", trial.percent),
             (None, None) => String::new(),

@@ -87,6 +87,7 @@ mod stations_survive;
 mod systemd_is_told;
 mod the_audit_log_follows_the_clock;
 mod the_boats_vouch_for_shore;
+mod the_dashboard_agrees_with_shore;
 mod the_dashboard_can_be_worked_from;
 mod the_dashboard_tells_the_truth;
 mod the_dashboard_works_over_https;

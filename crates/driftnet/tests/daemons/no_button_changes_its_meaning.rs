@@ -9,7 +9,6 @@ fn no_order_takes_anothers_place_under_the_pointer_or_the_focus() {
     harbour.publish(2);
     page.wait_for("#orders button", "Roll back 2");
     page.wait_for("#totals", "1 run version 1");
-    // Until then a notice stands above the buttons, and they move up when it goes.
     harbour.wait_until("shore is up to date", || page.text("#notices").is_empty());
     let place @ [x, y] = page.point_at("#orders button");
     page.run("document.querySelector('#orders button').focus()");

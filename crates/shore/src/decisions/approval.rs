@@ -11,7 +11,7 @@ use crate::{
     log::State,
     orders::{Approval, Caller, Order, OrderKind, Refusal, Role, Staging, published},
     rollout,
-    view::Unapproved,
+    view::{Barred, Unapproved},
 };
 
 /// Nobody can make a model to fit this many digits.
@@ -113,6 +113,33 @@ pub(crate) fn awaited(track: TrackFacts) -> Vec<Unapproved> {
         publishers: approvals.publishers(track.name, release.version).cloned().collect(),
     };
     track.ledger.live().filter(waits).map(shown).collect()
+}
+
+pub(crate) fn barred(track: TrackFacts) -> Barred {
+    let state = &track.cx.state;
+    if !state.approvals.are_required {
+        return Barred::default();
+    }
+    let holders = state.tokens.valid.iter().map(|(hash, token)| {
+        (Some(&token.name), Some(Caller { name: format!("token {}", token.name), token: Some(hash.clone()) }))
+    });
+    let everyone = Vec::from_iter(holders.chain([(None, None)]));
+    let barred = |version: Option<Version>, is_resume: bool| {
+        let is_barred = |version, caller| {
+            let giver = Giver { caller, may_miss_a_pause: false };
+            check_is_second(track, version, caller).is_err()
+                && !(is_resume && ends_only_own_pauses(track, version, giver))
+        };
+        let barred =
+            everyone.iter().filter(|(_, caller)| version.is_some_and(|it| is_barred(it, caller.as_ref())));
+        barred.map(|(name, _)| name.cloned()).collect()
+    };
+    let under_way = track.state.rollout().map(|it| it.version);
+    Barred {
+        approving: barred(awaited(track).first().map(|it| it.version), false),
+        promoting: barred(under_way, false),
+        resuming: barred(under_way, true),
+    }
 }
 
 fn digest_named(release: &Release, named: &str) -> Result<String, Refusal> {

@@ -37,6 +37,9 @@ pub struct Entry {
     /// With a rollout or a stage that `who` has approved: the digest of the model.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approved: Option<String>,
+    /// With the beginning of a rollout: the other version whose rollout it ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Version>,
     #[serde(skip)]
     pub basis: Basis,
 }
@@ -357,6 +360,7 @@ impl Entry {
             scores: Vec::new(),
             held_back: None,
             approved: None,
+            replaces: None,
             basis,
         }
     }

@@ -113,7 +113,7 @@ impl OrderKind {
         Properties { role, approval, turn, needs_checkpoint, after_rotation }
     }
 
-    pub(crate) fn of_air(allowance: Allowance) -> Self {
+    pub fn of_air(allowance: Allowance) -> Self {
         match allowance {
             Allowance::All => Self::AllAir,
             Allowance::Usual | Allowance::Paused | Allowance::Capped(_) => Self::Air,

@@ -113,6 +113,7 @@ impl Shore {
             needs_two_people: cx.state.approvals.are_required,
             may_have_lost_two_people: cx.state.may_have_lost_the_rule(),
             unapproved: approval::awaited(track),
+            barred: approval::barred(track),
             displaced: Vec::new(),
             displaced_since_0_4_0: Vec::new(),
         }

@@ -179,6 +179,9 @@ impl Shore {
         entry.basis.pause = ticket
             .and_then(|_| pauses::order_for(self.tracks.get(track)?.facts(cx), version, &entry.action))
             .map(Box::new);
+        if let AuditAction::Began(_) = entry.action {
+            entry.replaces = cx.state.track(track).rollout().map(|it| it.version).filter(|&it| it != version);
+        }
         entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
         self.recovery.add_basis(cx, &mut entry);

@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{AirOrderView, Displaced, PauseView, ShoreView};
+use super::{AirOrderView, Barred, Displaced, PauseView, ShoreView};
 use crate::{
     delivery::Delivery,
     findings::{Alert, Finding, Unproven},
@@ -74,6 +74,8 @@ pub struct FleetView {
     /// The versions that wait for approval, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unapproved: Vec<Unapproved>,
+    #[serde(default, skip_serializing_if = "Barred::is_nobody")]
+    pub barred: Barred,
     /// Empty, except on the way to a command. See [`Self::with_stand_ins`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub displaced: Vec<Displaced>,

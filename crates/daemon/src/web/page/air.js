@@ -12,7 +12,7 @@ const needsALength = () => offers[choice.selectedIndex]?.allowance !== "usual";
 export function showAirOffers({ air_offers }) {
   offers = air_offers;
   fill(choice, offers.map(({ label }) => el("option", label)));
-  form.hidden = false;
+  form.hidden = offers.length === 0;
 }
 
 export function withdrawAirOffers() {

@@ -37,8 +37,9 @@ function showTroubles() {
   );
 }
 
+/** Shore forgets at each start when it heard a boat. */
 export function heard(boat) {
-  return boat.heard_s_ago == null ? "Never" : `${span(boat.heard_s_ago)} ago`;
+  return boat.heard_s_ago == null ? "Unknown" : `${span(boat.heard_s_ago)} ago`;
 }
 
 /** Whether the search finds this boat. Commas separate phrases, of which any may match. */
@@ -79,9 +80,11 @@ function showRows() {
   fill($("tbody"), gap(first), shown.map(row), gap(rows.length - first - shown.length));
 }
 
+const nameLength = ({ name, labels }) => name.length + (labels ? labels.length + 1 : 0);
+
 export function showBoats(latest) {
   fleet = latest;
-  $("table").style.setProperty("--longest-name", fleet.boats.reduce((most, { name }) => Math.max(most, name.length), 0));
+  $("table").style.setProperty("--longest-name", fleet.boats.reduce((most, boat) => Math.max(most, nameLength(boat)), 0));
   arrange();
 }
 

@@ -52,6 +52,13 @@ function showLink(tone, text) {
   fill($("#link"), text);
 }
 
+/** Leaves out the orders that shore would refuse from this caller. */
+function withOwnOffers(fleet, headers) {
+  const [roles, name] = [headers.get("Driftnet-Roles")?.split(" "), headers.get("Driftnet-Token-Name")];
+  const isOwn = ({ role, barred = [] }) => (roles?.includes(role) ?? true) && !barred.includes(name);
+  return { ...fleet, offers: fleet.offers.filter(isOwn), air_offers: fleet.air_offers.filter(isOwn) };
+}
+
 async function ask() {
   try {
     const path = performance.now() < rows.dueAt ? "overview" : "fleet";
@@ -65,7 +72,7 @@ async function ask() {
     if ([400, 404].includes(reply.status)) return { refusal: (await reply.json()).error };
     if (reply.status === 503) return { trouble: (await reply.json()).error };
     if (!reply.ok) return {};
-    return { fleet: await reply.json(), mayOrder: reply.headers.get("Driftnet-May-Order") === "true" };
+    return { fleet: withOwnOffers(await reply.json(), reply.headers), mayOrder: reply.headers.get("Driftnet-May-Order") === "true" };
   } catch {
     return {};
   }

@@ -111,7 +111,7 @@ function paintLinks() {
 function paintBoat(mark, radius) {
   const [name, alpha] = [mark.station.tone, matches(mark.station) ? 1 : 0.15];
   ink("sea", alpha, () => disc(mark, radius + 0.8));
-  if (name === "silent") return ink("warning", alpha, () => disc(mark, radius - 0.5), "stroke");
+  if (name === "silent") return ink("warning", alpha, () => disc(mark, Math.max(0, radius - 0.5)), "stroke");
   if (mark.station.radio_trouble) ink("warning", alpha, () => pen.rect(mark.x - radius - 2, mark.y - radius - 2, 2 * radius + 4, 2 * radius + 4), "stroke");
   ink(name === "fetching" ? "older" : name, alpha, () => disc(mark, radius));
   if (name === "fetching") ink("holding", alpha, () => disc(mark, radius, mark.station.held_percent / 100));
@@ -124,14 +124,15 @@ function islands() {
 }
 
 function nameIsland(island, radius) {
-  const silence = Math.min(...island.map(({ station }) => station.heard_s_ago));
+  const silence = Math.min(...island.map(({ station }) => station.heard_s_ago ?? Infinity));
   const who = island.length === 1 ? island[0].station.name : boatCount(island.length);
   const x = island.reduce((total, mark) => total + mark.x, 0) / island.length;
-  label(`${who} · silent for ${span(silence)}`, x, Math.min(...island.map(({ y }) => y)) - radius - 16, "warning");
+  label(`${who} · silent${silence < Infinity ? ` for ${span(silence)}` : ""}`, x, Math.min(...island.map(({ y }) => y)) - radius - 16, "warning");
 }
 
 function paint() {
   const { clientWidth: width, clientHeight: height } = canvas;
+  if (!width || !height) return;
   Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
   pen.scale(devicePixelRatio, devicePixelRatio);
   pen.font = `600 12px ${style.fontFamily}`;
@@ -183,7 +184,7 @@ canvas.onpointermove = (event) => {
   tip.hidden = !mark;
   if (!mark) return;
   const { name, state, why, radio_trouble } = mark.station;
-  fill(tip, el("b", name), [state, why, radio_trouble].filter(Boolean).map((text) => el("p", prose(sentence(text)))), el("p.faint", `Heard ${heard(mark.station)}`));
+  fill(tip, el("b", name), [state, why, radio_trouble].filter(Boolean).map((text) => el("p", prose(sentence(text)))), el("p.faint", `Heard: ${heard(mark.station)}`));
   tip.style.left = `${Math.min(mark.x + 14, canvas.clientWidth - tip.offsetWidth)}px`;
   tip.style.top = `${Math.min(mark.y + 14, canvas.clientHeight - tip.offsetHeight)}px`;
 };
