@@ -87,6 +87,11 @@ pub enum Happening {
         time: Span,
     },
     Rotate,
+    /// While this is on, the shore is a spare that no boat hears.
+    Rehearsal {
+        is_on: bool,
+    },
+    Inspected(Box<crate::checker::Standing>),
     Vouch,
     Revoke,
     Cut,
@@ -315,6 +320,8 @@ pub enum Happening {
     FalseStatus {
         version: Version,
     },
+    /// In `sim`: the boat has started, and neither of its places takes a write.
+    StartedUnwritable,
     /// In `sim`: the boat's detector had this version, and the boat had ruled that out.
     RuledOut {
         version: Version,

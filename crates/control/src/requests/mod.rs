@@ -124,6 +124,12 @@ pub enum Denied {
     UnknownToken,
     #[error("{0}")]
     Forbidden(String),
+    /// This says nothing about the token. It leaves the web server as the status 503, which commands take for silence.
+    #[error(
+        "shore cannot tell whether the token stands: it is still starting, or has not reached etcd or its second place \
+         since it started or since another shore made or revoked a token; a rollback on shore's own computer still works"
+    )]
+    NotReady,
 }
 
 /// The station took an order, and died or fell silent. The order may be in force.
@@ -207,10 +213,16 @@ pub struct About {
     pub spoilt_key: Option<String>,
     /// See [`Station::is_fit_for_orders`](driftnet_shore::Station::is_fit_for_orders).
     pub is_fit_for_orders: bool,
+    /// Why the station would refuse stages that this caller hands in, and take the rest of the bundle.
+    #[serde(default)]
+    pub why_no_stages: Option<String>,
+    /// Why it would refuse the whole of a bundle from this caller that changes the fleet's keys, boats, tracks or labels.
+    #[serde(default)]
+    pub why_no_amendments: Option<String>,
 }
 
 impl About {
-    /// All but `is_fit_for_orders`, which only the protocol loop knows.
+    /// All but what depends on the caller or the moment.
     pub fn of(config: &Config, is_shore: bool) -> Result<Self> {
         let retention = config.disk.retention(if is_shore { Retention::SHORE } else { Retention::BOAT });
         let (keys, errors) =
@@ -225,6 +237,8 @@ impl About {
             rollout_keys: keys.iter().map(|key| key.public()).collect(),
             spoilt_key: errors.first().map(|error| format!("{error:#}")),
             is_fit_for_orders: false,
+            why_no_stages: None,
+            why_no_amendments: None,
         })
     }
 }

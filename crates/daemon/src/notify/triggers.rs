@@ -287,6 +287,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             Alert::NoRolloutKey
             | Alert::SignerFails(_)
             | Alert::CannotRecall(_)
+            | Alert::RollbackRefused { .. }
             | Alert::CannotSave
             | Alert::TokensSuspended
             | Alert::Stuck(_)
@@ -403,6 +404,7 @@ mod tests {
             labelled: Vec::new(),
             audit,
             needs_two_people: false,
+            may_have_lost_two_people: false,
             unapproved: Vec::new(),
             displaced: Vec::new(),
             displaced_since_0_4_0: Vec::new(),

@@ -13,7 +13,7 @@ use clap::Args;
 use driftnet_control::{
     About, Client,
     bundle::{BundleReader, Inspected},
-    operations::proof::caught_up,
+    operations::proof::{caught_up, doubt_of},
     status::{
         StationStatus,
         words::{self, versions},
@@ -61,7 +61,7 @@ impl Import {
             rereadable(&self.file)
                 .and_then(|file| preload(&file, &self.station.local))
                 .with_context(failed)?;
-            "It is saved in the data folder. The boat builds it at its start, and switches once it meets a station."
+            "It is saved in the data folder. The boat builds it at its start, and switches once a station tells it of its stage."
         } else if let Some(contents) = self.import().with_context(failed)? {
             return format.print(&contents);
         } else {
@@ -106,12 +106,16 @@ impl Import {
         let rotates = after.trust().epoch() != trust.epoch();
         if rotates && !is_from_a_station {
             ensure_shore_can_sign(&station.about()?, &after)?;
+            warn_if_behind(&station.status()?);
         }
         if self.dry_run {
             let before = station.ledgers()?;
             let after = open(rewound(&file)?, Some(&before))?.merge_into(Some(station.ledgers()?))?;
-            let needs_two_people = station.status()?.fleet.is_some_and(|it| it.needs_two_people);
-            return Ok(Some(Contents::new(&before, &after, needs_two_people)));
+            let About { why_no_stages, why_no_amendments, .. } = station.about()?;
+            if let Some(why) = why_no_amendments.filter(|_| roots_records(&after) != from_the_root) {
+                bail!("it changes the fleet's keys, boats, tracks or labels, and would be refused: {why}");
+            }
+            return Ok(Some(Contents::new(&before, &after, why_no_stages)));
         }
         let staged = if rotates { station.every_status()? } else { Vec::new() };
         // A pause must be there before the stage that it stops, but may be signed by a key that the file brings.
@@ -179,6 +183,19 @@ fn ensure_only_the_named_go(known: &[Release], withdrawn: &[&Release], trust: &T
         versions(&unnamed)
     );
     Ok(())
+}
+
+/// Only a shore that has shown itself to be current knows every release that a rotation would withdraw.
+fn warn_if_behind(station: &StationStatus) {
+    let why = match station.fleet.as_ref().map(doubt_of) {
+        None => "a boat may be behind shore".into(),
+        Some(Some(why)) => why.to_string(),
+        Some(None) => return,
+    };
+    warn(format_args!(
+        "Warning: this station cannot tell all that the rotation withdraws, because {why}. Any release that was published \
+         after the rotation's export is withdrawn, and must be published again."
+    ));
 }
 
 /// A rotation cannot be undone, and a shore without its rollout key can recall nothing.

@@ -8,7 +8,7 @@ use driftnet_node::{
     BundlePart, Ticket,
     wire::{Message, RollCall},
 };
-use driftnet_release::{BoatId, Checkpoint, Echo, EntryMark, Epoch, Licence, TrackName};
+use driftnet_release::{BoatId, Checkpoint, Echo, EntryMark, Epoch, Licence, TrackName, Version};
 use driftnet_shore::*;
 
 use crate::shore_alone::{fleet::*, *};
@@ -168,6 +168,40 @@ fn even_if_the_image_has_since_written_more_entries_than_it_lost() {
     assert!(harbour.is_paused());
 }
 
+/// The boats that answer were away when the pause was given.
+fn outnumber_a_lost_pause() -> (Harbour, Bytes) {
+    let mut harbour = Harbour::new();
+    let stale = harbour.aboard.clone();
+    harbour.lose(Order::Pause(NEW));
+    let witness = std::mem::replace(&mut harbour.aboard, stale.clone()).unwrap();
+    harbour.meet(3, 5);
+    (0..3).for_each(|_| harbour.order(Order::Resume(NEW)));
+    harbour.shore.receive(Message::Checkpoint(stale.unwrap()));
+    harbour.meet(3, 5);
+    assert_eq!(harbour.restores(), 0);
+    (harbour, witness)
+}
+
+#[test]
+fn or_has_signed_more_checkpoints_by_the_time_that_a_witness_returns() {
+    let (mut harbour, witness) = outnumber_a_lost_pause();
+    for _ in 0..3 {
+        harbour.shore.receive(Message::Checkpoint(witness.clone()));
+        harbour.meet(3, 5);
+    }
+    assert!(harbour.is_paused() && harbour.restores() == 1);
+}
+
+/// A known limit: a boat cannot tell which of two checkpoints descends from the other, and keeps the higher number.
+#[test]
+#[should_panic(expected = "it is never found out")]
+fn even_if_that_witness_meets_another_boat_first() {
+    let (mut harbour, witness) = outnumber_a_lost_pause();
+    harbour.aboard = harbour.aboard.take().into_iter().chain([witness]).max_by_key(number);
+    harbour.meet(3, 30);
+    assert!(harbour.is_paused(), "it is never found out");
+}
+
 #[test]
 fn a_revoked_token_gives_no_order_before_the_boats_answer_or_after() {
     let mut harbour = Harbour::new();
@@ -213,6 +247,90 @@ fn a_tokens_rollback_is_kept_and_signed_at_the_first_answer() {
     harbour.shore.wait(600);
     harbour.assert_refused(ticket, "signs it when a boat answers");
     assert!(!harbour.shore.is_rolled_back());
+    harbour.meet(1, 1);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn a_kept_rollback_is_tried_until_the_signer_signs_it() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart_with_an_outside_key();
+    harbour.give(Order::Abort(NEW), token());
+    harbour.shore.wait(15);
+    harbour.shore.signer.mood = Mood::Fails;
+    harbour.meet(3, 30);
+    assert!(!harbour.shore.is_rolled_back() && harbour.shore.signer.calls < 20);
+    harbour.shore.signer.mood = Mood::Signs;
+    harbour.meet(3, 7);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn and_so_is_one_whose_caller_has_left_and_no_stage_passes_it() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart_with_an_outside_key();
+    harbour.meet(3, 5);
+    harbour.shore.signer.mood = Mood::Hangs;
+    let ticket = harbour.give(Order::Abort(NEW), OPERATOR.into());
+    harbour.shore.node.handle_caller_gone(ticket);
+    harbour.shore.signer.mood = Mood::Fails;
+    harbour.meet(3, 1);
+    harbour.shore.signer.mood = Mood::Hangs;
+    let ticket = harbour.give(stage(50.0), OPERATOR.into());
+    harbour.meet(3, 3);
+    harbour.assert_refused(ticket, "a rollback of version 2 has been ordered");
+    harbour.shore.signer.mood = Mood::Signs;
+    harbour.meet(3, 7);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn a_kept_rollback_that_is_refused_raises_an_alert_until_it_is_given_again() {
+    let mut harbour = Harbour::new();
+    harbour.lose(Order::RevokeToken("ci".into()));
+    harbour.give(Order::Abort(NEW), token());
+    harbour.shore.wait(15);
+    harbour.meet(3, 10);
+    harbour.shore.restart();
+    let is_it = |alert: &Alert| matches!(alert, Alert::RollbackRefused { version: NEW, .. });
+    let view = harbour.shore.view();
+    let entry =
+        view.audit.iter().find(|it| matches!(&it.action, AuditAction::Alerted(alert) if is_it(alert)));
+    assert!(view.alerts.iter().any(is_it) && entry.unwrap().who == Some(token().name));
+    harbour.order(Order::Abort(NEW));
+    assert!(!harbour.shore.view().alerts.iter().any(is_it));
+}
+
+#[test]
+fn no_other_rollback_takes_the_room_of_one_that_is_to_be_kept() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let unknown = Vec::from_iter((3..3 + 65).map(|it| harbour.give(Order::Abort(Version(it)), token())));
+    let repeats = Vec::from_iter((0..100).map(|_| harbour.give(Order::Abort(NEW), token())));
+    harbour.shore.wait(61);
+    for &ticket in unknown[..64].iter().chain(&repeats) {
+        harbour.assert_refused(ticket, "signs it when a boat answers");
+    }
+    harbour.assert_refused(unknown[64], "driftnet vouch");
+    harbour.meet(1, 1);
+    assert!(harbour.shore.is_rolled_back());
+}
+
+#[test]
+fn a_signed_rollback_takes_the_same_path_whatever_comes_with_it() {
+    let mut harbour = Harbour::new();
+    harbour.shore.restart();
+    let rollback =
+        rollback(harbour.shore.node.ledger(), NEW).unwrap().sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
+    let later = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+    let records = [RELEASE.records.clone(), later.records, vec![rollback]].concat();
+    let ticket = harbour.shore.node.submit_as(
+        harbour.shore.time(),
+        BundlePart { records, chunks: Vec::new() },
+        token(),
+    );
+    harbour.shore.wait(100);
+    harbour.assert_refused(ticket, "signs it when a boat answers");
     harbour.meet(1, 1);
     assert!(harbour.shore.is_rolled_back());
 }
@@ -295,6 +413,24 @@ fn a_hold_whose_checkpoint_a_boat_has_kept_is_older_than_any_that_shore_hears_of
     harbour.shore.hear(8..=BOATS, |_| {});
     harbour.meet(3, 10);
     assert_eq!(harbour.own_holds(), 0);
+}
+
+/// No boat has heard the hold, and the replacement's number is ahead of the clock that stopped with shore.
+#[test]
+fn so_is_one_that_shore_gave_before_it_heard_of_a_restore_that_it_lacks() {
+    for (term_id, own_holds) in [(9, 0), (0, 1)] {
+        let mut harbour = Harbour::new();
+        assert_eq!(harbour.shore.order(hold(7, 3600)), Some(Ok(())));
+        harbour.shore.wait(2);
+        harbour.forge(|it| {
+            it.last_entry = Some(EntryMark { term: term_id.min(1), term_id, serial: 1, name: 1 });
+            it.last_hold += 600;
+        });
+        harbour.meet(3, 10);
+        harbour.shore.hear(8..=BOATS, |_| {});
+        harbour.meet(3, 10);
+        assert_eq!(harbour.own_holds(), own_holds);
+    }
 }
 
 /// The operator's next order passes the replacement's number, and so would the end of the old hold.

@@ -13,6 +13,7 @@ mod lost_list;
 mod pauses;
 mod service;
 mod status;
+mod unproven;
 mod versions;
 
 use std::time::Duration;
@@ -75,6 +76,7 @@ pub(crate) struct Track {
     /// had begun in an earlier one.
     before_shores_hold: Option<(Option<Version>, Option<Version>)>,
     lost_list: lost_list::LostList,
+    has_told_of_unproven: bool,
     /// The daemon may be ending so that the launcher can try this version, which must therefore stay.
     pending_at_end: Option<Release>,
     retries: Retries,
@@ -136,6 +138,7 @@ impl Track {
             lease_began_on: None,
             before_shores_hold: None,
             lost_list: Default::default(),
+            has_told_of_unproven: false,
             pending_at_end: None,
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
@@ -146,6 +149,7 @@ impl Track {
             asking_since: None,
             has_move_due: false,
         };
+        track.builder.resume_starts(if at_shore || only_relays { 0 } else { contents.short_starts });
         if contents.is_unsettled {
             track.suspect(now, ledger);
         }
@@ -225,6 +229,7 @@ impl Track {
     pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
         self.follow_shores_hold(shared);
         self.review_held_version(shared);
+        self.review_unproven(shared);
         let Shared { cx, interfaces, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
             self.activator.note_amendment(gossip.waking.amended_at(cx.now));

@@ -220,9 +220,14 @@ fn messages() -> Vec<(&'static str, Message)> {
                 }],
             }),
         ),
-        ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600 })),
+        ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600, left_s: None })),
+        (
+            "air_order_with_time_left",
+            Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600, left_s: Some(300) }),
+        ),
         ("pause", Message::Pause("pause".into())),
         ("in_hand", Message::InHand(Some(Version(300)), vec![("sonar".parse().unwrap(), Version(2))])),
+        ("postscript", Message::Postscript("postscript".into())),
     ]
 }
 

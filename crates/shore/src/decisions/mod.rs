@@ -1,7 +1,7 @@
 //! Whether an order of the operator's still stands, and what it calls for. Nothing here signs, or writes to the log.
 
 pub(crate) mod approval;
-mod tokens;
+pub(crate) mod tokens;
 
 use driftnet_release::{Record, Verified, Version};
 
@@ -92,6 +92,7 @@ impl<'a> Decider<'a> {
             }
             Order::Begin(version, order) => {
                 self.check_room_for(&order)?;
+                track.state.steering.check_room_for(version, &order.named())?;
                 let plan = rollout::settings_after(track, version, &order.named(), &order.picks)?;
                 self.check_room_for(&plan)?;
                 plan.check(track.ledger, &rollout::audience(track, version, &plan.picks)?.1, version)?;
@@ -131,7 +132,7 @@ impl<'a> Decider<'a> {
             Order::Air { allowance, length } => enter(air_orders::order(track.cx, allowance, length)?),
             Order::MakeToken { name, role, hash } => enter(tokens::make(state, name, role, hash)?),
             Order::RevokeToken(name) => enter(tokens::revoke(state, name)?),
-            Order::ConfirmTokens => enter(tokens::confirm(state)?),
+            Order::ConfirmTokens => enter(tokens::confirm(track.cx)?),
             Order::ResolveClone(name) => enter(alerts::resolve_clone(track.cx, name)?),
             Order::Vouch => Decision::WaiveProof,
             Order::RequireTwoPeople(is_required) => enter(AuditAction::TwoPeople { is_required }),

@@ -3,19 +3,20 @@
 //! | An order that is | At a lone shore waits for | At one of several waits for |
 //! |---|---|---|
 //! | A rollback or a revocation | Nothing | Nothing |
-//! | A stage | Earlier stages, the disk, any proof and a fresh echo | Earlier stages, and its turn at the shared log |
-//! | The beginning of a rollout | A stage that is being saved | Its turn at the shared log |
-//! | Anything else | Nothing | Its turn at the shared log |
+//! | A pause | Nothing | Its turn at the shared log |
+//! | A stage | Earlier stages, every entry that is being saved, any proof and a fresh echo | Earlier stages, and its turn at the shared log |
+//! | Anything else | Every entry that is being saved | Its turn at the shared log |
 //!
-//! Any order may then wait for the signer. That holds up no other order, except that stages keep their sequence.
+//! So each order is decided against the log that it will follow, unless it can only make the fleet safer. Any order may then
+//! wait for the signer. That holds up no other order, except that stages keep their sequence.
 
 use driftnet_base::Time;
-use driftnet_node::Ticket;
+use driftnet_node::{BundlePart, Ticket};
 use driftnet_release::{TrackName, Version};
 
 use crate::{
     log::{AuditAction, Entry},
-    orders::{Named, Order},
+    orders::{Named, Order, OrderKind, Turn},
 };
 
 #[derive(Default)]
@@ -24,8 +25,10 @@ pub(crate) struct Queue(Vec<Pending>);
 pub(crate) struct Pending {
     pub ticket: Ticket,
     pub track: TrackName,
-    /// `None` for signed records, which the node holds under the ticket.
+    /// `None` for signed records. The node holds those under the ticket, unless they are in `stages`.
     pub order: Option<Order>,
+    /// Stages that were handed to a lone shore, which its node gets only in their turn.
+    pub stages: Option<BundlePart>,
     /// If the order came as an approval: the digest that it names. That is in full once the order has been checked.
     pub approves: Option<String>,
     /// When the order came, or the signer last answered it.
@@ -37,6 +40,9 @@ pub(crate) struct Pending {
     /// For a promotion: the percent of the stage that was next at that time.
     pub promotes_to: Option<f64>,
     pub awaits_signer: bool,
+    /// The order is urgent, and is tried again at each review: a rollback that the signer has failed, or a revocation of a
+    /// name that may be in the shared log.
+    pub is_put_off: bool,
     /// A token gave the order, and shore awaits the boats' answers.
     pub(super) awaits_boats: bool,
     /// The order would widen this version's rollout, which has been paused since the order came.
@@ -44,8 +50,12 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
-    pub fn is_urgent(&self) -> bool {
-        self.approves.is_none() && self.order.as_ref().is_some_and(Order::is_urgent)
+    pub fn turn(&self) -> Turn {
+        match (&self.approves, &self.order) {
+            (Some(_), _) => OrderKind::Approve.properties().turn,
+            (None, Some(order)) => order.properties().turn,
+            (None, None) => OrderKind::Stage.properties().turn,
+        }
     }
 
     pub fn is_pause(&self) -> bool {
@@ -77,6 +87,7 @@ impl Queue {
             ticket,
             track,
             order,
+            stages: None,
             approves,
             since: now,
             came_at: now,
@@ -84,6 +95,7 @@ impl Queue {
             is_begun: false,
             promotes_to: None,
             awaits_signer: false,
+            is_put_off: false,
             awaits_boats: false,
             paused: None,
         });
@@ -117,7 +129,14 @@ impl Queue {
     /// The orders that neither the signer nor the boats hold up, oldest first.
     pub fn ready(&self) -> impl Iterator<Item = &Pending> {
         let stages_wait = self.a_stage_awaits_signer();
-        self.0.iter().filter(move |it| !(it.awaits_signer || it.awaits_boats || stages_wait && it.is_stage()))
+        self.0.iter().filter(move |it| {
+            !(it.awaits_signer || it.awaits_boats || it.is_put_off || stages_wait && it.is_stage())
+        })
+    }
+
+    /// Each must then be served.
+    pub fn take_put_off(&mut self) -> Vec<Ticket> {
+        self.0.iter_mut().filter_map(|it| std::mem::take(&mut it.is_put_off).then_some(it.ticket)).collect()
     }
 
     /// The orders that the signer held up begin their wait again.

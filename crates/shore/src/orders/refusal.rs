@@ -3,6 +3,7 @@
 use driftnet_node::LedgerError;
 use driftnet_release::{Hash, SelectionError, TrackName, VerifyError, Version};
 
+use super::Role;
 use crate::findings::Unproven;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -13,6 +14,8 @@ pub enum Refusal {
     Twins(Version),
     #[error("version {0} was found sick, and is rolled back as soon as shore can sign; publish a mended one")]
     Sick(Version),
+    #[error("a rollback of version {0} has been ordered, and is signed as soon as shore can")]
+    RollbackOwed(Version),
     #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
     Factory,
     #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]
@@ -49,6 +52,8 @@ pub enum Refusal {
     NotWatched { version: Version, name: String, watched: String },
     #[error("a rollout can hold back at most {most}% of the fleet")]
     BadHoldBack { most: f64 },
+    #[error("an order can name at most {most} {what}")]
+    LongList { most: usize, what: &'static str },
     #[error("stages must rise, as in 3,25,100")]
     StagesDoNotRise,
     #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
@@ -74,9 +79,7 @@ pub enum Refusal {
     BadAirOrderLength,
     #[error("a cap on deliveries is from 20% to 99% of the air; to stop them, pause them")]
     BadCap,
-    #[error(
-        "shore keeps at most {0} separate holds and requests for logs; an order with --all replaces them"
-    )]
+    #[error("shore keeps at most {0} separate holds; name several boats in one order, which replaces theirs")]
     TooManyInstructions(usize),
     #[error("name the boats that the order is for")]
     NobodyToRetry,
@@ -125,7 +128,7 @@ pub enum Refusal {
     #[error("shore is not known to be behind, so there is nothing to vouch for")]
     NothingToVouchFor,
     #[error(
-        "shore's disk has not saved what came before, so nothing was signed; see to the disk, and try again"
+        "shore's disk has not saved what came before, so nothing was done; see to the disk, and try again"
     )]
     DiskHangs,
     #[error(
@@ -169,6 +172,20 @@ pub enum Refusal {
          role approve"
     )]
     UnknownPublisher(Version),
+    #[error(
+        "someone else, or shore itself, may have paused version {0}, so only a second person can let it go on; its \
+         publisher can end only its own pause"
+    )]
+    OthersPause(Version),
+    #[error("every stage needs a second person's approval; see `driftnet approve`")]
+    ImportedStage,
+    #[error("a stage needs a token with the role {0}")]
+    RoleCannotStage(Role),
+    #[error(
+        "the rollouts of this track that have yet to sign a stage may name {most} boats together, and version {version} \
+         names some already; stage that version or roll it back, or choose boats by their labels"
+    )]
+    TooManyNamed { most: usize, version: Version },
     #[error("version {0} has another digest, so it is not the model that you mean to approve")]
     OtherDigest(Version),
     #[error(
@@ -183,6 +200,10 @@ pub enum Refusal {
     TokenSuspended,
     #[error("no token is suspended, so there is nothing to confirm")]
     NoSuspendedToken,
+    #[error(
+        "the boats say that the token {0} was revoked after the backup; give `driftnet token revoke {0}`"
+    )]
+    WasRevoked(String),
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

@@ -7,6 +7,7 @@
 
 mod answers;
 mod boots;
+mod confirmations;
 mod last_words;
 mod second_shore;
 mod table;

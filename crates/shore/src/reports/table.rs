@@ -17,6 +17,7 @@ use driftnet_release::{
 
 use super::{
     boots::{Boots, Span},
+    confirmations::Confirmations,
     last_words::Witnesses,
 };
 use crate::{
@@ -61,6 +62,7 @@ pub struct ReportTable {
     forbidden_since: BTreeMap<Version, (Time, Fate)>,
     /// The boats whose last word is too old to clear them of such a version.
     to_ask_again: Vec<BoatId>,
+    pub(crate) confirmations: Confirmations,
     /// The boats that have a clone, according to shore's log.
     clones: Clones,
     pub(super) witnesses: Witnesses,
@@ -181,6 +183,7 @@ impl ReportTable {
             heirs: BTreeSet::new(),
             forbidden_since: BTreeMap::new(),
             to_ask_again: Vec::new(),
+            confirmations: Confirmations::default(),
             clones: Clones::default(),
             witnesses: Witnesses::default(),
         }
@@ -351,6 +354,8 @@ impl ReportTable {
             self.forbidden_since.insert(version, (since, fate));
         }
         self.to_ask_again = to_ask_again;
+        self.confirmations
+            .follow(self.forbidden_since.iter().map(|(&version, &(since, _))| (version, since)));
     }
 
     pub(crate) fn forbidden_since(&self, version: Version) -> Option<Time> {
@@ -397,6 +402,7 @@ impl ReportTable {
         for boat in logged.ended_since(&self.clones) {
             self.rows.remove(&boat);
             self.relays.remove(&boat);
+            self.confirmations.forget(boat);
         }
         self.clones.clone_from(logged);
     }

@@ -3,7 +3,7 @@
 use driftnet_node::Ticket;
 use driftnet_release::{Stage, TrackName, Version};
 
-use super::Shore;
+use super::{Shore, gate::Source};
 use crate::{
     air_orders,
     backhaul::Body,
@@ -23,6 +23,7 @@ impl Shore {
         if !self.cx.node.is_saving() {
             self.tidy_log();
         }
+        self.serve_in_turn();
         let cx = &mut self.cx;
         if cx.now >= self.map_at {
             self.map_at = cx.now + MAP_INTERVAL;
@@ -90,9 +91,7 @@ impl Shore {
         } else if self.is_in_charge() {
             let (key, shores) =
                 (self.signing.list_key(&self.cx), self.cluster.as_ref().map_or(1, Cluster::count));
-            if let Some((edition, key)) =
-                air_orders::edition_due(&self.tracks.facts(&self.cx)).zip(key.clone())
-            {
+            if let Some((edition, key)) = air_orders::edition_due(&self.cx).zip(key.clone()) {
                 air_orders::sign(&mut self.cx, edition, key);
             }
             self.lists.sign_if_due(
@@ -108,6 +107,9 @@ impl Shore {
     }
 
     fn count_down(&mut self) {
+        if let Some(counts) = air_orders::count_at_sea(&self.tracks.facts(&self.cx)) {
+            self.cx.counting.merge(self.cx.now, counts);
+        }
         let idle = self.tracks.names().into_iter().flat_map(|name| rollout::idle_holdbacks(self.facts(name)));
         let idle = Vec::from_iter(idle);
         let cx = &mut self.cx;
@@ -192,7 +194,7 @@ impl Shore {
         }
         // A holdback that cannot be ended now holds nothing up, and is tried again.
         let ending = self.tracks[name].judging.end_of_holdback(self.facts(name));
-        if ending.is_some_and(|step| self.advance(name, &step) == Ok(true)) {
+        if ending.is_some_and(|step| self.advance(name, &step, Source::Repeat) == Ok(true)) {
             return;
         }
         let Some(rollout) = self.cx.state.track(name).rollout() else { return };
@@ -201,7 +203,7 @@ impl Shore {
             Some(Move::End(ending)) => _ = self.conclude(name, [(version, AuditAction::Ended(ending))]),
             Some(Move::Sign(_)) if !self.facts(name).may_go_on(version) => {}
             Some(Move::Sign(step)) => {
-                if let Err(why) = self.advance(name, &step) {
+                if let Err(why) = self.advance(name, &step, Source::Plan) {
                     self.pause(name, version, &why);
                 }
             }
@@ -222,7 +224,7 @@ impl Shore {
     }
 
     /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
-    fn advance(&mut self, track: TrackName, step: &Step) -> Result<bool, Refusal> {
+    fn advance(&mut self, track: TrackName, step: &Step, source: Source) -> Result<bool, Refusal> {
         if self.tracks[track].judging.has_just_tried(self.cx.now, step)
             || !self.proof().knows_its_orders(track)?
             || !self.recovery.seek_echo_for_stage(&mut self.cx, Author::Shore)
@@ -230,9 +232,11 @@ impl Shore {
             return Ok(false);
         }
         let ticket = self.cx.node.ticket();
-        match self.stage(track, ticket, step, Author::Shore) {
+        match self.stage(track, ticket, step, source) {
             // A signer that fails has an alert of its own, and the rollout goes on when the signer does.
-            Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_)) => return Ok(false),
+            Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_) | Refusal::RollbackOwed(_)) => {
+                return Ok(false);
+            }
             result => result?,
         }
         self.tracks[track].judging.note_attempt(self.cx.now, step);
@@ -244,9 +248,10 @@ impl Shore {
         name: TrackName,
         ticket: Ticket,
         step: &Step,
-        by: Author,
+        source: Source,
     ) -> Result<(), Refusal> {
-        self.check_may_stage(name, step.staging.version)?;
+        self.check_may_stage(name, step.staging.version, source)?;
+        let by = if matches!(source, Source::Order) { Author::Operator } else { Author::Shore };
         let (track, is_in_charge) = (self.tracks[name].facts(&self.cx), self.is_in_charge());
         let draw = || rollout::draw_stage(track, step, &self.holds.on_hold(track, is_in_charge));
         let record = self.signing.sign_stage(&self.cx, track.ledger, step, draw)?;
@@ -254,19 +259,15 @@ impl Shore {
         Ok(())
     }
 
-    pub(super) fn check_may_stage(&self, track: TrackName, version: Version) -> Result<(), Refusal> {
-        if !self.recovery.has_met_a_boat() {
-            return Err(Refusal::NotRecovered);
-        }
-        self.tracks[track].judging.check_not_sick(self.facts(track), version)
-    }
-
     /// Call only while nothing is being saved. Returns whether a stage has been signed.
     pub(super) fn repeat_voided_stage(&mut self, name: TrackName) -> bool {
         let (judging, track) = self.tracks[name].judging_mut(&self.cx);
         let due = self.recovery.has_met_a_boat().then(|| judging.stage_to_repeat(track)).flatten();
         let Some((id, voided)) = due else { return false };
-        if !self.may_steer() || self.proof().knows_its_orders(name) != Ok(true) {
+        if !self.may_steer()
+            || self.proof().knows_its_orders(name) != Ok(true)
+            || self.check_may_stage(name, voided.version, Source::Repeat).is_err()
+        {
             return false;
         }
         // A signer that fails has an alert of its own.
@@ -283,7 +284,8 @@ impl Shore {
     /// Call only while nothing is being saved, and shore may steer. Returns whether that was due.
     fn give_the_air_order_again(&mut self) -> bool {
         let main = self.facts(TrackName::DEFAULT);
-        let again = self.air_orders.to_give_again(&self.cx).map(|action| main.conclusion(action));
+        let again =
+            self.air_orders.entry_due(&self.tracks.facts(&self.cx)).map(|action| main.conclusion(action));
         self.conclude(TrackName::DEFAULT, again)
     }
 
