@@ -16,6 +16,7 @@ boat on 0.4.0 that waited, shore takes the count of its second baseline, which b
 `a_crash_while_a_hold_keeps_the_boat_from_a_version_is_not_that_versions` in `protocol`.
 
 **Cost.** In the last stage, a boat that awaits its turn is no control for the count of crashes, since it has none. Recent faults and the
-holdback still compare them.
+holdback still compare them. The first version of this fix took that boat's count of zero at its word in the plain rule, and power cuts of
+the whole fleet recalled a good release. `a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before_it_came` caught that.
 
 **What is left.** A boat on 0.4.0 still counts the crashes of a hold or a pause against the release.

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use crate::{
-    Boat, Change, Evidence, Fault, Measurements, Rule, Runs, Toss,
+    Boat, Change, Evidence, Fault, Measurements, Rule, Runs, Stage, Toss,
     constants::{
         AWAY_AFTER_S, CHANCE, CHANCE_OF_LIARS, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, LASTING_S, LATE_CHANCE,
         LATE_PART, LIARS_SHARE, LONGEST_SLOT_S, LOST_AFTER_S, MOST_OTHERS, MOST_WANTED, ONE_NEIGHBOURHOOD,
@@ -407,6 +407,15 @@ impl<'a> Standings<'a> {
     fn change(&self, other: &Boat<'a>, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
         let heard = self.scene.fresh(other).filter(|it| it.end() >= span.end)?;
         let change = subject.change(heard, *stage, span.clone())?;
+        let is_own = |it: &Stage| Tag::of_stage(it.plan.signed_at) == *stage && it.includes(other.id);
+        // A staged boat counts no crash until it tries the release, so its slots are all that it can show.
+        if subject.fault() == Some(Fault::Crashes)
+            && other.runs == Runs::Older
+            && self.scene.stages.iter().any(is_own)
+        {
+            let shown = change.now.max(heard.faults(heard.last(SLOTS as u32)));
+            return (shown >= 1.0).then(|| Change::count(shown));
+        }
         // A boat that was switched off had no faults either, and that shows nothing.
         let counts = match subject {
             Subject::Fault(Fault::Recent) => {

@@ -80,6 +80,17 @@ fn an_outage_holds_the_rollout_until_the_boats_return() {
     assert!(staged_at(&run, 50.0) > 530.0);
 }
 
+/// The canaries hold the release when they are staged, and die before `activate` has answered.
+fn death_in_the_load() -> [String; 5] {
+    [
+        event("at = '0s'", "publish", "version = 2\ndelta = '200kB'"),
+        event("at = '1m'", "rollout", "version = 2\nstages = [25, 50, 100]\nsoak = '1m'"),
+        event("after = '0s'", "detector", "boats = 'canaries'\nmisbehaviour = 'confirms-late'"),
+        event("after = '10s'", "kill", "boats = 'canaries'"),
+        event("at = '8m'", "start", "boats = 'same'"),
+    ]
+}
+
 /// Whether a release is recalled when its three canaries die, in the usual fleet with its columns `spacing` apart.
 fn is_recalled_when_its_canaries_die(seed: u64, spacing: f64) -> bool {
     let columns = (0..4).map(|column| 0.7 + spacing * f64::from(column));
@@ -87,12 +98,17 @@ fn is_recalled_when_its_canaries_die(seed: u64, spacing: f64) -> bool {
     let story = Scenario {
         seed,
         chart,
-        ..scenario(RADIOS[1], &outage("canaries"), "running = 1\nrolled_back = [2]")
+        ..scenario(RADIOS[1], &death_in_the_load(), "running = 1\nrolled_back = [2]")
     };
     let outcome = sim::run(&story, sim::Options::default()).unwrap();
     assert_eq!(outcome.history.iter().filter(|line| line.event == Happening::Kill).count(), 3);
     assert!(outcome.report.violations.is_empty(), "seed {seed}: {}", outcome.report);
     outcome.report.passed() && outcome.report.settled_s.is_some()
+}
+
+#[test]
+fn canaries_that_die_before_they_have_the_release_do_not_recall_it() {
+    Run::passing(RADIOS[1], &outage("canaries"), EVERYWHERE);
 }
 
 /// Their neighbours see just what they would of a release that kills its boats.

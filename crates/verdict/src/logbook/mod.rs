@@ -266,7 +266,8 @@ impl Logbook {
     /// Whether a switch should wait a little, because the boat has too few samples to compare the new version with.
     pub fn needs_baseline(&self, now: Time) -> bool {
         // One power cut says nothing of how long this run will last.
-        let keeps_crashing = |it: &Baseline| it.crashes > 1 || it.crashes > 0 && self.has_faults(now);
+        let keeps_crashing =
+            |it: &Baseline| it.crashes > 1 || !self.saved.crashes_ago_s.is_empty() && self.has_faults(now);
         let is_catching_up = now < self.catches_up_until;
         let is_thin = |it: &Baseline| {
             it.means.is_empty() || is_catching_up || keeps_crashing(it) && it.samples < FEWEST_IN_A_BASELINE
