@@ -191,3 +191,21 @@ fn a_daemon_that_was_away_past_the_deadline_does_not_stop_the_fallback() {
     boat.pass(60, obeys);
     assert!(boat.calls.iter().all(|&(hook, _)| hook != Hook::Stop), "a sound detector was stopped");
 }
+
+/// 40.4. Earlier verifications came from the cache, and this one takes 20 s.
+#[test]
+#[should_panic(expected = "no revert in 30 s")]
+fn a_revert_that_waits_for_a_hanging_load_is_in_time_on_a_slow_disk() {
+    let mut boat = Aboard::on(2);
+    let hangs_on_3 = |hook: Hook, version| (!hook.loads() || version != 3).then_some(Answer::Passed);
+    boat.deliver(3);
+    boat.pass_until(hangs_on_3, |boat| boat.is_calling(Hook::Activate, 3));
+    boat.hung = Some(driftnet_store::Lane::Verifies);
+    boat.writes_hang = true;
+    boat.roll_back(2);
+    let waited = boat.pass_until(hangs_on_3, |boat| boat.bench.node.is_reverting());
+    boat.pass(20, hangs_on_3);
+    (boat.hung, boat.writes_hang) = (None, false);
+    let took = waited + 20 + boat.pass_until(hangs_on_3, |boat| boat.has == Some(1));
+    assert!(took <= 30, "no revert in 30 s, but in {took}");
+}
