@@ -125,6 +125,10 @@ pub(crate) const HELLO_INTERVAL: Duration = seconds(1);
 pub const SILENCE_LIMIT: Duration = seconds(8);
 /// How often a station sends each peer its route adverts, while it takes part in a search for a model.
 pub(crate) const ADVERT_INTERVAL: Duration = seconds(4);
+/// In the long run, a shore passes on one report of a gateway's in this time. No radio brings a gateway more.
+pub(crate) const GATEWAY_REPORT_INTERVAL: Duration = millis(2);
+/// How much of that time a gateway can save up, since one that has been away hands over all that it has kept.
+pub(crate) const GATEWAY_REPORT_BURST: Duration = seconds(10);
 /// A peer that is asked for chunks, and sends no piece or record for this long, is not asked for as long again. A disk
 /// that fails to save a chunk gets the same pause.
 pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
@@ -182,5 +186,7 @@ pub(crate) const MIN_READING_INTERVAL: Duration = seconds(20);
 pub(crate) const MAX_READING_INTERVAL: Duration = seconds(3600);
 /// A report is not kept if the list that it names had been replaced for this long, since it may have lain in a relay.
 pub(crate) const READING_DELAY: Duration = seconds(180);
+/// A shore that has had no answer about a boat's history, or could not file it, asks again after this long.
+pub(crate) const FETCH_RETRY: Duration = seconds(30);
 /// Several shores compare one boat's chronicle this often, so a round of 900 boats takes half an hour.
 pub(crate) const CHRONICLE_INTERVAL: Duration = seconds(2);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_history::Run;
+use driftnet_history::{Dossier, Fingerprints, Run};
 use driftnet_node::wire::{Digest, PassedOrder, RecordTag, RollCall, RouteAdvert};
 use driftnet_release::{
     BitSet, BoatId, Part, ReleaseId,
@@ -11,6 +11,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::reports::Links;
 use crate::{countdowns::Counts, findings::Trouble};
 
 /// A rollback waits for the piece that is being sent.
@@ -88,6 +89,13 @@ pub(crate) enum Body {
     Pause(Bytes),
     /// The newest signed postscript that the sender holds. It is sent whenever that changes, and before the checkpoint.
     Postscript(Bytes),
+    /// Where the sender can send a report. It is sent whenever that changes.
+    Links(Links),
+    /// A report that came to the sender by the backhaul, with the shores that have been sent it.
+    PassedReport {
+        report: Bytes,
+        told: BTreeSet<BoatId>,
+    },
 }
 
 impl Body {
@@ -125,6 +133,10 @@ pub(crate) enum HistoryMessage {
     /// The fingerprint of the sender's chronicle. A shore whose own differs answers with `Runs`.
     Holds(BoatId, u64),
     Runs(BoatId, Vec<Run>),
+    /// The sender has so much of the boat, and wants the rest. Some `Part`s and an `End` answer it.
+    Wants(BoatId, Fingerprints),
+    Part(BoatId, Dossier),
+    End(BoatId),
 }
 
 /// A driver sends the messages of one priority in order, and only while none of an earlier priority is waiting.
@@ -146,7 +158,7 @@ impl Message {
             | Body::Pause(_) => Priority::Urgent,
             Body::Piece { .. }
             | Body::ModelPiece { .. }
-            | Body::History(HistoryMessage::Runs(..))
+            | Body::History(HistoryMessage::Runs(..) | HistoryMessage::Part(..) | HistoryMessage::End(_))
             | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_)) => Priority::Bulk,
             _ => Priority::Routine,
         }
@@ -160,7 +172,7 @@ pub(crate) struct Standing {
     pub leads: bool,
     /// If the shore is in charge: the boot that its missing-report lists carry.
     pub boot: Option<u32>,
-    /// Whether the shore leaves the reports to one that it hears only by radio. The shores that follow it do so too.
+    /// Whether the shore leaves the judging to one that it is not connected to.
     pub stands_by: bool,
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     pub log_length: u64,

@@ -21,7 +21,14 @@ use crate::{
 };
 
 impl Shore {
-    pub(crate) fn order(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
+    pub(crate) fn order(
+        &mut self,
+        now: Time,
+        track: TrackName,
+        mut order: Order,
+        who: Option<Caller>,
+    ) -> Ticket {
+        order.respell_labels(self.cx.node.ledgers().trust());
         self.listen();
         self.cx.now = now;
         self.signing.forget_failed_requests();
@@ -215,6 +222,10 @@ impl Shore {
         self.follow_tracks();
         self.desk.check_caller(&self.cx, ticket)?;
         let caller = self.desk.caller(ticket).cloned();
+        let token = caller.as_ref().and_then(|it| it.token.as_ref());
+        if self.recovery.revoked_at_sea().any(|it| Some(it) == token) {
+            return Err(Refusal::TokenRevoked);
+        }
         let giver =
             Giver { caller: caller.as_ref(), may_miss_a_pause: self.recovery.unsure_of(name).is_some() };
         approval::check(self.tracks[name].facts(&self.cx), self.desk.queue.get(ticket), giver)?;
