@@ -32,6 +32,17 @@ a track's first rollout could not be paused.
 **To the verdict, a paused boat is a control.** We first showed it as waiting for a safe moment, which takes it out of the
 comparison. At a stage of 100% that leaves nothing to compare with.
 
+## What a check of the fix found
+
+An independent check on real daemons found seven faults in the first version: [40.40](bugs/40.40-gaps-in-the-pause.md) and
+[40.41](bugs/40.41-a-rotation-and-a-pause-that-shore-lacks.md). Three came from one wrong guess each, all made to save air or signatures:
+
+- that no boat is bound for a version once a newer one is staged for all. It is, as soon as the newer one is paused or fails.
+  Every pause of a live release is now told. A pause that is left behind therefore costs its share of the air until the
+  release is rolled back or forgotten.
+- that a receipt stays true. It now names the boat's boot and the epoch of the keys.
+- that only the shore in charge need sign. That one may run 0.4.0.
+
 ## Exports
 
 Exports were to carry the pause. They cannot: `import` on 0.4.0 verifies the whole file first, and refuses it for one entry

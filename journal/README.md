@@ -23,9 +23,21 @@ Start here. Each of these entries explains a part of today's design, although la
 
 The sections below list every entry by the time at which it was written, including the designs that were later replaced.
 
-## Since release 0.2.0
+## Since release 0.4.0
 
 [One table](bugs/README.md) lists every bug with its state, and leads to each bug's own file.
+
+| Subject | Entries |
+|---|---|
+| **Orders** | [an order follows the log](800-an-order-follows-the-log.md) · [a pause that travels](860-a-pause-that-travels.md) |
+| **Bounds** | [what a bound may drop](801-what-a-bound-may-drop.md) · [the table of bounds](890-the-table-of-bounds.md) |
+| **Restores and rotations** | [a postscript beside the checkpoint](810-a-postscript-beside-the-checkpoint.md) · [snapshots of an earlier release](811-snapshots-of-an-earlier-release.md) · [what a restore still cannot know](812-what-a-restore-still-cannot-know.md) |
+| **The verdict** | [staged is not loaded](820-staged-is-not-loaded.md) · [whose score it is](870-whose-score-it-is.md) · [reports round a cut](880-reports-round-a-cut.md) |
+| **What a boat runs** | [what the detector has](830-what-the-detector-has.md) · [a boot on disks that take no write](831-a-boot-on-disks-that-take-no-write.md) · [preloaded stages lie apart](832-preloaded-stages-lie-apart.md) · [a load that outlives its daemon](833-a-load-that-outlives-its-daemon.md) · [what the loop may wait for](871-what-the-loop-may-wait-for.md) · [what a suspension counts for](881-what-a-suspension-counts-for.md) |
+| **The history** | [no short cuts](840-a-history-with-no-short-cuts.md) · [sums beside the old tables](841-sums-beside-the-old-tables.md) |
+| **Checking** | [CI gives the daemons the machine](850-ci-gives-the-daemons-the-machine.md) |
+
+## From release 0.2.0 to 0.4.0
 
 | Subject | Entries |
 |---|---|

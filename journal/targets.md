@@ -4,7 +4,15 @@ Times are seconds until the last boat holds the release, in the simulator unless
 The main job's figures are from 59175bbd, and entries [235](235-the-channels-final-figures.md) and [238](238-links-and-large-fleets-at-full-size.md) have their runs and rooflines.
 "Before" is 0.1.0's figure, unless the linked entry played f5e42a60 on the same seeds.
 
-## Since 0.3.0
+## Since 0.4.0
+
+| What | 0.4.0 | Now | Target | State |
+|---|--:|--:|--:|---|
+| [Seconds until 1,000 boats have heard the pause of a rollout](860-a-pause-that-travels.md#speed-and-cost), three seeds | Never | 0.4 to 1.7 | As for a rollback, 0.7 to 1.8 | Met |
+| Every bound is reviewed, and tested at its limit | | | All crates | [Partly met](890-the-table-of-bounds.md) |
+| A pause of deliveries starves nothing; vessel control at the limits; honest tests | | | | Not begun. They are causes 34, 38 and 39 in [the table of bugs](bugs/README.md) |
+
+## From 0.3.0 to 0.4.0
 
 The sections after this one are from 0.2.0. Loss is the points that a delivery adds to other traffic's loss in its worst minute.
 

@@ -1,9 +1,9 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 704, 534 are fixed, 82 are partly fixed, 47 are open, and 41 are limits that no station can avoid, or that break no promise.
+Of the 808, 621 are fixed, 84 are partly fixed, 64 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
-Most open bugs but those of the last cause have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
+Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
 [Another page](symptoms.md) says how each fault that is still real would show, and has some smaller ones that have no row here.
 
@@ -17,7 +17,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | A failed start stops the detector and nobody starts it | fixed | [1.4](1.4-a-failed-start-leaves-the-detector-off.md) |
 | 1. What the detector has loaded | A health command that went with its detector brings no reload | fixed | [1.7](1.7-an-unrunnable-health-brings-no-reload.md) |
 | 1. What the detector has loaded | `guard` passes a rolled-back `current` that came back | fixed | [2.5](2.5-an-unread-second-place-passes-a-rolled-back-version.md) |
-| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | limit | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md) |
+| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | partly fixed | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md), [33.6](33.6-a-read-only-disk-forgets-a-rollback.md) |
 | 1. What the detector has loaded | A detector that starts by itself loads before anyone has listened for rollbacks | partly fixed | [1.11](1.11-the-guard-passes-before-the-daemon-has-listened.md) |
 | 1. What the detector has loaded | After three crashes in a revert, a boat loads without listening | limit | [1.100](1.100-three-crashes-in-a-revert.md) |
 | 1. What the detector has loaded | On a read-only disk, a detector with no `guard` restarts on the rolled-back model | limit | [1.101](1.101-current-on-a-read-only-disk.md) |
@@ -25,7 +25,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 1. What the detector has loaded | One failed swap refuses every later hold | fixed | [1.8](1.8-a-failed-swap-refuses-every-hold.md) |
 | 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | limit | [1.101](1.101-current-on-a-read-only-disk.md) |
 | 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | limit | [1.12](1.12-what-a-restart-cannot-know.md) |
-| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | limit | [1.13](1.13-a-restart-in-a-revert-stops-the-fallback.md) |
+| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | partly fixed | [1.13](1.13-a-restart-in-a-revert-stops-the-fallback.md), [33.9](33.9-the-deputy-stops-a-sound-detector.md) |
 | 1. What the detector has loaded | A rolled-back config's broken `activate` stays for good | fixed | [1.40](1.40-unproven-commands-stay-for-good.md) |
 | 1. What the detector has loaded | A revert uses old commands while a config is set aside | fixed | [1.41](1.41-a-config-that-is-set-aside.md) |
 | 1. What the detector has loaded | A set-aside config's commands outlive its rollback | fixed | [1.50](1.50-a-set-aside-configs-commands-outlive-its-rollback.md) |
@@ -155,14 +155,14 @@ The files here whose names begin with a letter are about bugs from before that r
 | 5. Healthy by default | Boats on 0.2.0 with no score show a false fault under a new shore | open | [5.32](5.32-an-old-boat-shows-a-false-fault.md) |
 | 5. Healthy by default | A score of 0 beside `errors=0` is hidden, and the release passes | fixed | [5.30](5.30-a-score-that-equals-a-metric-is-hidden.md) |
 | 5. Healthy by default | A lone metric that once exceeds 1 is judged as the score | fixed | [5.31](5.31-a-lone-metric-above-one.md) |
-| 5. Healthy by default | A stage of five passes with one dead canary | partly fixed | [6.132](6.132-a-stage-of-five-passes-with-a-dead-canary.md) |
+| 5. Healthy by default | A stage of five passes with one dead canary | fixed | [6.132](6.132-a-stage-of-five-passes-with-a-dead-canary.md), [30.5](30.5-a-stage-passes-on-one-boat.md) |
 | 5. Healthy by default | A later number is taken for the score that `health` names | fixed | [460](../460-which-number-is-the-score.md) |
 | 5. Healthy by default | A class's score hides the model's, in pairs or in nested YAML | fixed | [460](../460-which-number-is-the-score.md) |
 | 5. Healthy by default | A part's score counts if it is the closing JSON object, or stands under a title. Left: parts that are printed exactly as a log would be, as `front score=` and then `rear score=` | partly fixed | [460](../460-which-number-is-the-score.md) |
 | 5. Healthy by default | A long JSON report has no score | fixed | [460](../460-which-number-is-the-score.md) |
 | 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed | [6.1](6.1-newer-stages-hide-a-late-fall.md) |
 | 6. Evidence and its release | A quick fix is measured against the sick release | fixed | [6.2](6.2-a-quick-fix-hides-behind-the-last.md) |
-| 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
+| 6. Evidence and its release | A release that silences its boats can escape recall | fixed | [6.4](6.4-a-newer-release-ends-silence.md) |
 | 6. Evidence and its release | A newer download delays a recall | fixed | [6.11](6.11-a-newer-download-delays-a-recall.md) |
 | 6. Evidence and its release | A release that kills its canaries takes the last one with it | fixed | [6.3](6.3-silence-recalls-the-fallback.md) |
 | 6. Evidence and its release | A rollback in poor weather recalls the fallback too | fixed | [6.5](6.5-weather-recalls-the-fallback.md) |
@@ -467,12 +467,12 @@ The files here whose names begin with a letter are about bugs from before that r
 | 17. Security | Four stalled downloads shut a token out of publishing for as long as their sockets live | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | A steady download at 8 kB/s is cut off, so `publish` fails | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
 | 17. Security | `publish` takes Driftnet's own program for a private key | fixed | [17.5](17.5-publish-takes-its-own-program-for-a-key.md) |
-| 17. Security | `publish` signs a key in some rare archives | partly fixed | [17.30](17.30-publish-signs-a-key-in-unusual-archives.md) |
+| 17. Security | `publish` signs a key in some rare archives | fixed | [17.30](17.30-publish-signs-a-key-in-unusual-archives.md), [37.5](37.5-keys-that-were-packed-or-encrypted.md) |
 | 17. Security | Root's `backup` copies any file through a link that is named like a rollout key | fixed | [17.40](17.40-a-backup-follows-a-link-to-any-file.md) |
 | 17. Security | In a fleet with a second track, a revocation never spreads | fixed | [17.50](17.50-a-revocation-never-spreads-beside-a-track.md) |
 | 17. Security | A false shore slows a rollout, and leaves shore's view of some boats old | open | [362](../362-the-old-demands.md) |
-| 17. Security | `publish` signs a private key that is written as source code, or in base64 | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
-| 17. Security | `publish` signs a key in wrapped base64 inside JSON, or in base64 of an archive | partly fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
+| 17. Security | `publish` signs a private key that is written as source code, or in base64 | fixed | [17.140](17.140-a-key-in-source-code-or-base64.md), [37.5](37.5-keys-that-were-packed-or-encrypted.md) |
+| 17. Security | `publish` signs a key in wrapped base64 inside JSON, or in base64 of an archive | fixed | [17.140](17.140-a-key-in-source-code-or-base64.md), [37.5](37.5-keys-that-were-packed-or-encrypted.md) |
 | 17. Security | `publish` signs a key whose base64 is written as strings of source code | fixed | [17.140](17.140-a-key-in-source-code-or-base64.md) |
 | 17. Security | `publish` sends credentials through a link | fixed | [461](../461-secrets-and-what-is-left-out.md) |
 | 17. Security | `publish` sends the tokens of other services, and keys in JSON | fixed | [461](../461-secrets-and-what-is-left-out.md) |
@@ -488,7 +488,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 18. `fit` and `publish` | `publish` signs truncated GGUF and NumPy files | fixed | [18.7](18.7-truncated-gguf-and-npy-files.md) |
 | 18. `fit` and `publish` | A lost reply lets rolled-back weights return unasked | fixed | [18.11](18.11-a-lost-reply-forgets-the-files.md) |
 | 18. `fit` and `publish` | A complex tensor stops fit and publish | fixed | [18.8](18.8-a-complex-tensor-stops-fit.md) |
-| 18. `fit` and `publish` | `publish` signs infinite weights, and some files that are cut short | partly fixed | [18.10](18.10-infinite-big-endian-and-tflite.md) |
+| 18. `fit` and `publish` | `publish` signs infinite weights, and some files that are cut short | fixed | [18.10](18.10-infinite-big-endian-and-tflite.md), [37.6](37.6-tensorrt-and-tflite-damage.md) |
 | 18. `fit` and `publish` | `publish` misses a fitted model's wrong base | fixed | [18.13](18.13-a-wrong-base-within-the-budget.md) |
 | 18. `fit` and `publish` | Rolled-back weights return unasked at another shore, or after `data/` is lost | fixed | [18.12](18.12-the-list-of-files-lives-in-one-place.md) |
 | 18. `fit` and `publish` | `publish` signs weights that are all NaN in quantised GGUF and three kinds of PyTorch file | fixed | [18.9](18.9-nan-in-quantised-and-pytorch-files.md) |
@@ -608,7 +608,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 24. The radio's network | `doctor` takes minutes among hundreds of listed neighbours that are away | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 24. The radio's network | The recipe for 802.11s lets a boat hear only 32 others | fixed | [480](../480-a-station-stays-on-its-radio.md) |
 | 25. The lab | Degrees are read as radio ranges, and a run says only "pass" though boats are out of reach | fixed | [500](../500-degrees-and-boats-out-of-reach.md) |
-| 26. Found since 0.3.0 | The dashboard's buttons move up under the pointer when a notice above them goes, and their test waits until that is over (from reading) | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
+| 26. Found since 0.3.0 | The dashboard's buttons move up under the pointer when a notice above them goes, and their test waits until that is over (from reading) | fixed | [762](../762-are-the-tests-of-0.4.0-as-strict.md), [36.13](36.13-the-dashboard-knows-too-little-of-approvals-and-waits.md) |
 | 26. Found since 0.3.0 | No test of the rig kills a boat while it downloads a version that it knows to be staged for it | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
 | 26. Found since 0.3.0 | Other traffic in the second in which an interface is made anew may go uncounted, and its test no longer asks (from reading) | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
 | 26. Found since 0.3.0 | A test in `known_bug` does not fail when its bug is mended, so a fix can regress unseen | open | [762](../762-are-the-tests-of-0.4.0-as-strict.md) |
@@ -690,13 +690,13 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A shore that loses both of its places loses the rule of two people, with its tokens. The swarm's checker excuses that | limit | [691](../691-two-people.md) |
 | 26. Found since 0.3.0 | In swarm seed 300000280 no boat gets the last release. The story is wrong: half of its roster is captured or a spare hull, and it gives no `vouch`. The seeds from 10000000000 give one | fixed | [740](../740-every-feature-together.md) |
 | 26. Found since 0.3.0 | A greedy captured boat on capped links makes swarm seed 500000099 settle in 4,418 s, where it takes 288 s without | open | [740](../740-every-feature-together.md) |
-| 26. Found since 0.3.0 | A boat whose disk fills during shore's hold steps back a version at its next start, if it has switched since the hold ended (swarm seed 5100000066). Left: the crew's hold has the same rule, which matters after a reboot (from reading) | partly fixed | [740](../740-every-feature-together.md) |
+| 26. Found since 0.3.0 | A boat whose disk fills during shore's hold steps back a version at its next start, if it has switched since the hold ended (swarm seed 5100000066) | fixed | [740](../740-every-feature-together.md), [33.10](33.10-a-crews-hold-ends-on-a-full-disk.md) |
 | 26. Found since 0.3.0 | A sick release stays on its only canary if its rollout began before `two-people on`, and `status` says that the rollout runs by itself | fixed |  |
 | 26. Found since 0.3.0 | Two captured boats recall a good release while most of the other boats are held (swarm seed 5100000072) | open | [740](../740-every-feature-together.md) |
 | 26. Found since 0.3.0 | With a crowd behind a lone relay, a restarted shore can refuse stages for minutes, until three boats have answered its roll call (swarm seed 10000002073) | open | [740](../740-every-feature-together.md#what-else-the-seeds-showed) |
 | 26. Found since 0.3.0 | Swarm seeds 10000000091 and 10000000162 fail where a checker asks for more than the manual promises, and 5100000481 settles late (not traced) | open | [740](../740-every-feature-together.md#what-else-the-seeds-showed) |
-| 26. Found since 0.3.0 | A shore that is cut off, and hears from the boats of a revocation that it lacks, refuses every token and says that it has only just started. Left: a rollback by token is refused there too | partly fixed |  |
-| 26. Found since 0.3.0 | A boat that rebuilds its factory version from the air can log a disk error on a sound disk (outside check, `starts` seed 10012; not traced) | open |  |
+| 26. Found since 0.3.0 | A shore that is cut off, and hears from the boats of a revocation that it lacks, refuses every token and says that it has only just started | fixed | [27.13](27.13-a-cut-off-shore-refuses-every-token.md) |
+| 26. Found since 0.3.0 | A boat that rebuilds its factory version from the air can log a disk error on a sound disk (outside check, `starts` seed 10012; not traced) | fixed | [33.11](33.11-a-mismatch-on-a-sound-disk.md) |
 | 26. Found since 0.3.0 | A `may_switch` that had said yes long before, or an `activate` that could not be run, let a boat switch at any moment. Left: a disk that hangs in the swap itself | partly fixed | [690](../690-a-safe-moment.md) |
 | 26. Found since 0.3.0 | On a slow radio a probe took a queue for latency, and a backlog then took up to six times as long | fixed | [720](../720-a-queue-that-passed-for-latency.md) |
 | 26. Found since 0.3.0 | Boats that restarted together probed the radio in the midst of a schedule | fixed | [722](../722-restarts-looked-like-a-recall.md) |
@@ -713,3 +713,107 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | A liar that fills a boat's table with made-up names can make it believe a latency of 3 s (from reading) | open | [721](../721-frames-that-take-seconds.md) |
 | 26. Found since 0.3.0 | `status BOAT` gives no loss for each link, and no fresh progress during a delivery | open |  |
 | 26. Found since 0.3.0 | On a busy machine, the rig's search for the callers among etcd members feeds on itself, and starves the run | fixed | [780](../780-the-figures-of-0.4.0.md#hunting-tests-that-fail-by-chance) |
+| 27. An order meets stale state | A publisher widens an approved rollout | fixed | [27.1](27.1-a-publisher-widens-an-approved-rollout.md) |
+| 27. An order meets stale state | A publisher resumes what the approver paused | fixed | [27.2](27.2-a-publisher-resumes-anothers-pause.md) |
+| 27. An order meets stale state | A rollout that awaits approval is said to run by itself | fixed | [27.3](27.3-a-halted-rollout-runs-by-itself.md) |
+| 27. An order meets stale state | `deliveries --wait` takes another order's confirmations for its own | fixed | [27.4](27.4-a-wait-takes-another-order-for-its-own.md) |
+| 27. An order meets stale state | An import hides that its rollback is not saved | fixed | [27.5](27.5-an-import-hides-an-unsynced-rollback.md) |
+| 27. An order meets stale state | An imported stage passes the rule of two people | fixed | [27.6](27.6-an-imported-stage-passes-the-rule.md) |
+| 27. An order meets stale state | One order with a long list freezes the API | fixed | [27.7](27.7-a-long-list-freezes-the-api.md) |
+| 27. An order meets stale state | A kept rollback vanishes if the signer fails once | fixed | [27.8](27.8-a-kept-rollback-vanishes.md) |
+| 27. An order meets stale state | A signed rollback is refused after a start, in any fleet with an amendment | fixed | [27.9](27.9-a-signed-rollback-is-not-taken-for-one.md) |
+| 27. An order meets stale state | A cut-off shore denies that a token exists, and does not revoke it | fixed | [27.10](27.10-a-cut-off-shore-denies-a-token.md) |
+| 27. An order meets stale state | A valid token is called revoked by a shore that cannot tell | fixed | [27.11](27.11-a-valid-token-is-called-revoked.md) |
+| 27. An order meets stale state | Beyond 64 watchers, shore closes the connection that brings a rollback | fixed | [27.12](27.12-watchers-close-a-rollbacks-handshake.md) |
+| 27. An order meets stale state | A cut-off shore refuses a valid token's rollback after any revocation | fixed | [27.13](27.13-a-cut-off-shore-refuses-every-token.md) |
+| 28. A restore or a rotation forgets an order | A restored shore drops a gate, and its advice stages 100% | partly fixed | [28.1](28.1-a-restore-drops-a-gate.md) |
+| 28. A restore or a rotation forgets an order | A restore silently ends the rule of two people | fixed | [28.2](28.2-a-restore-ends-the-rule-of-two-people.md) |
+| 28. A restore or a rotation forgets an order | A snapshot by an older shore erases what it does not know | fixed | [28.3](28.3-an-older-shore-erases-what-it-does-not-know.md) |
+| 28. A restore or a rotation forgets an order | A spare on which a restore was rehearsed accepts a revoked token | fixed | [28.4](28.4-a-rehearsed-spare-accepts-a-revoked-token.md) |
+| 28. A restore or a rotation forgets an order | A rotation at sea hides an old copy of shore | partly fixed | [28.5](28.5-a-rotation-hides-an-old-copy.md) |
+| 28. A restore or a rotation forgets an order | A rotation silently voids a waiver or a retry | fixed | [28.6](28.6-a-rotation-voids-a-waiver.md) |
+| 28. A restore or a rotation forgets an order | After a restore, a rotation revives an ended pause of deliveries, or ends a standing one | fixed | [28.7](28.7-a-rotation-revives-or-ends-a-pause.md) |
+| 28. A restore or a rotation forgets an order | An ended pause cancels a later cap | fixed | [28.8](28.8-an-ended-pause-cancels-a-later-cap.md) |
+| 28. A restore or a rotation forgets an order | A restart passes on a pause that has ended | partly fixed | [28.9](28.9-a-restart-revives-an-ended-pause.md) |
+| 28. A restore or a rotation forgets an order | `backup` does not say that it may be old | fixed | [28.10](28.10-a-backup-does-not-say-that-it-may-be-old.md) |
+| 28. A restore or a rotation forgets an order | A rotation that is imported on a boat withdraws a release with no warning | partly fixed | [28.11](28.11-a-rotation-on-a-boat-gives-no-warning.md) |
+| 28. A restore or a rotation forgets an order | `token confirm` brings back a token that was revoked after the backup | partly fixed | [28.12](28.12-a-confirmed-token-was-revoked.md) |
+| 29. A bounded list drops what is in use | Later versions erase a version's gate | fixed | [29.1](29.1-later-versions-erase-a-gate.md) |
+| 29. A bounded list drops what is in use | Later releases erase an approval | fixed | [29.2](29.2-later-releases-erase-an-approval.md) |
+| 29. A bounded list drops what is in use | With many tracks, a rotation drops the stage of a version in service | fixed | [29.20](29.20-a-rotation-drops-a-stage-in-service.md) |
+| 29. A bounded list drops what is in use | After 2,000 separate holds, none can be ended | fixed | [29.21](29.21-no-hold-can-be-ended-at-the-limit.md) |
+| 29. A bounded list drops what is in use | A trial with three metrics hides the sickness of the fleet's version | fixed | [29.40](29.40-a-trials-metrics-crowd-out-the-fleets.md) |
+| 29. A bounded list drops what is in use | Eight trials on one boat hide the sickness of the fleet's version | fixed | [29.41](29.41-eight-trials-crowd-out-the-fleets-version.md) |
+| 29. A bounded list drops what is in use | A watched metric after the first 256 is not judged | fixed | [29.42](29.42-a-metric-after-the-first-256.md) |
+| 29. A bounded list drops what is in use | `import --stopped` promises a build that cannot happen | fixed | [29.60](29.60-a-preload-that-cannot-be-built.md) |
+| 30. Staged is not loaded | Canaries that die as they switch are still said to wait | fixed | [30.1](30.1-dead-canaries-are-said-to-wait.md), [820](../820-staged-is-not-loaded.md) |
+| 30. Staged is not loaded | A release that crashes its boats escapes while they wait for the next | fixed | [30.2](30.2-crashes-escape-while-boats-wait.md) |
+| 30. Staged is not loaded | Crashes on the old version recall the release that the canaries then load | fixed | [30.3](30.3-old-crashes-recall-the-new-release.md) |
+| 30. Staged is not loaded | Canaries that sail off recall a release that no boat has loaded | fixed | [30.4](30.4-absent-canaries-recall-an-unloaded-release.md) |
+| 30. Staged is not loaded | A stage of eight passes on one boat while seven are held | fixed | [30.5](30.5-a-stage-passes-on-one-boat.md) |
+| 30. Staged is not loaded | A sick fix is not recalled if its predecessor was rolled back while it waited | fixed | [30.6](30.6-a-revert-closes-an-empty-baseline.md) |
+| 30. Staged is not loaded | Another metric is averaged into the score | fixed | [30.7](30.7-a-metric-is-averaged-into-the-score.md) |
+| 30. Staged is not loaded | The holdback runs out while no boat runs the version | fixed | [30.8](30.8-the-holdback-runs-out-unused.md) |
+| 31. A pause stops no boat | Pausing a rollout stops no staged boat. Left: an export carries the pause only in a second file, and the API's export not at all | partly fixed | [31.1](31.1-a-pause-stops-no-boat.md), [860](../860-a-pause-that-travels.md) |
+| 32. `health`, and the protocol loop | One camera's or class's score hides another's | fixed | [32.1](32.1-one-subjects-score-hides-anothers.md) |
+| 32. `health`, and the protocol loop | A long report from `health` freezes a boat past a rollback | fixed | [32.2](32.2-a-long-report-freezes-a-boat.md) |
+| 32. `health`, and the protocol loop | A gate's socket on a hung mount keeps a boat from reverting | fixed | [32.3](32.3-a-gate-on-a-hung-mount.md) |
+| 33. What a boat cannot know | One failed reload lets a boat switch without asking `may_switch` | fixed | [33.1](33.1-a-failed-reload-skips-the-question.md), [830](../830-what-the-detector-has.md) |
+| 33. What a boat cannot know | A boat that imported its stage asks only every 22 seconds | fixed | [33.2](33.2-a-no-lengthens-the-next-wait.md) |
+| 33. What a boat cannot know | A held boat waits unseen on the factory model | fixed | [33.3](33.3-a-held-boat-waits-unseen.md) |
+| 33. What a boat cannot know | A hold lets through a version that is only being checked | fixed | [33.4](33.4-a-hold-lets-a-check-through.md) |
+| 33. What a boat cannot know | The manual's `may_switch` says yes when it cannot see the flag | fixed | [33.5](33.5-the-manuals-may-switch-fails-open.md) |
+| 33. What a boat cannot know | A read-only disk and a reboot bring back a rolled-back version | partly fixed | [33.6](33.6-a-read-only-disk-forgets-a-rollback.md), [831](../831-a-boot-on-disks-that-take-no-write.md) |
+| 33. What a boat cannot know | A boat from the factory's image runs a track that its label forbids | fixed | [33.7](33.7-an-image-lacks-the-boats-labels.md) |
+| 33. What a boat cannot know | Two boats from one preloaded image run a rolled-back release | fixed | [33.8](33.8-sisters-vouch-for-each-other.md), [832](../832-preloaded-stages-lie-apart.md) |
+| 33. What a boat cannot know | A kill in a revert stops a sound detector | partly fixed | [33.9](33.9-the-deputy-stops-a-sound-detector.md), [833](../833-a-load-that-outlives-its-daemon.md) |
+| 33. What a boat cannot know | A crew's hold that ends on a full disk returns after a reboot | fixed | [33.10](33.10-a-crews-hold-ends-on-a-full-disk.md) |
+| 34. A pause or a delivery starves something else | In a pause of deliveries, a boat with no model cannot fetch a delta | open |  |
+| 34. A pause or a delivery starves something else | A pause of deliveries keeps a boat from a staged version that it holds | open |  |
+| 34. A pause or a delivery starves something else | A sound config fails its trial while a model is being delivered | open |  |
+| 34. A pause or a delivery starves something else | The fix for a wrong publication takes the wrong model as its base, and drags it along | open |  |
+| 34. A pause or a delivery starves something else | A boat that is enrolled after a rollout with `--never` keeps the factory model, with no alert | open |  |
+| 35. The history | Asked about the fleet, it gives another answer than asked about the boat | fixed | [35.1](35.1-the-fleets-answer-differs-from-the-boats.md), [840](../840-a-history-with-no-short-cuts.md) |
+| 35. The history | A brief wrong clock moves times that were recorded rightly | fixed | [35.2](35.2-a-wrong-clock-moves-what-was-recorded-rightly.md) |
+| 35. The history | `--version` leaves out a revoked boat, an unheard one, and one that could not revert | fixed | [35.3](35.3-the-history-of-a-version-leaves-boats-out.md) |
+| 35. The history | An old data folder hides a version | fixed | [35.4](35.4-an-old-data-folder-hides-a-version.md) |
+| 35. The history | Questions and backups read one place, and tell nobody of damage | fixed | [35.5](35.5-readers-use-one-place-and-tell-nobody-of-damage.md), [841](../841-sums-beside-the-old-tables.md) |
+| 35. The history | A flipped bit names a version that never existed | fixed | [35.6](35.6-a-flipped-bit-names-a-version-that-never-was.md) |
+| 35. The history | A crash, or another program's read, makes it unreadable | fixed | [35.7](35.7-a-crash-or-another-reader-locks-the-history.md) |
+| 35. The history | Replacing the shores in turn loses a boat's history | fixed | [35.8](35.8-replacing-the-shores-loses-the-history.md) |
+| 35. The history | A restored shore never gets a boat's history back | fixed | [35.9](35.9-a-restored-shore-never-gets-the-history-back.md) |
+| 35. The history | It is certain of a detector whose `health` has failed, and makes up a reload | fixed | [35.10](35.10-health-and-loads-are-told-wrongly.md) |
+| 35. The history | `--until DATE` leaves out that day, and ordinary times are refused | fixed | [35.11](35.11-dates-and-zones-are-misread.md) |
+| 35. The history | One boat can fill both of shore's places | fixed | [35.12](35.12-one-boat-can-fill-shores-places.md) |
+| 36. What misleads | A shore that has slept shows old reports as fresh | fixed | [36.10](36.10-a-suspension-makes-old-reports-fresh.md), [881](../881-what-a-suspension-counts-for.md) |
+| 36. What misleads | An approver is told of a holdback that does not exist | fixed | [36.11](36.11-an-approver-is-told-of-a-holdback-that-does-not-exist.md) |
+| 36. What misleads | The dashboard offers orders that shore then refuses | fixed | [36.12](36.12-the-dashboard-offers-what-shore-refuses.md) |
+| 36. What misleads | The dashboard's words knew too little of approvals, waits and pauses | fixed | [36.13](36.13-the-dashboard-knows-too-little-of-approvals-and-waits.md) |
+| 36. What misleads | A later rollback takes back an all-clear | fixed | [36.20](36.20-a-later-rollback-takes-back-an-all-clear.md) |
+| 37. Lists and models that are misread | A label in another letter case escapes `--never` | fixed | [37.1](37.1-labels-in-two-letter-cases.md) |
+| 37. Lists and models that are misread | `enrol --csv` misreads titles, spaces and ditto marks | fixed | [37.2](37.2-a-sheet-of-boats-is-misread.md) |
+| 37. Lists and models that are misread | An interrupted download from a model hub is signed | fixed | [37.3](37.3-an-interrupted-download-is-signed.md) |
+| 37. Lists and models that are misread | A truncated tar archive is signed | fixed | [37.4](37.4-a-truncated-archive-is-signed.md) |
+| 37. Lists and models that are misread | `publish` signs a key that is in 7z, encrypted, or packed and then in base64 | fixed | [37.5](37.5-keys-that-were-packed-or-encrypted.md) |
+| 37. Lists and models that are misread | `publish` signs a truncated TensorRT engine, or scattered NaN in a TFLite file | fixed | [37.6](37.6-tensorrt-and-tflite-damage.md) |
+| 38. Vessel control | A radio that is slower than its stated rate drowns vessel control | open |  |
+| 38. Vessel control | An urgent message from a separate computer is lost far more often than an ordinary one | open |  |
+| 38. Vessel control | A gate counts as working while it holds nothing, or after its daemon has died | open |  |
+| 38. Vessel control | On an interface with no Ethernet header, Driftnet yields to its own frames | open |  |
+| 38. Vessel control | The gate drops part of a burst, and reorders a TCP connection that its program has closed | open |  |
+| 38. Vessel control | The gate lets traffic past the radio's own `tc` rules | open |  |
+| 38. Vessel control | An urgent message comes again after newer ones | open |  |
+| 38. Vessel control | A boat whose radios swap names misses a rollback, and passes `doctor` | open |  |
+| 38. Vessel control | Reverse path filtering deafens a boat that passes `doctor` | open |  |
+| 38. Vessel control | A radio that is down at the start sends frames into a tunnel | open |  |
+| 39. Tests that see too little | An independent audit found 15 eased tests, four promises that were narrowed after a failing run, and ten checks that cannot fail or that CI ignores | open |  |
+| 39. Tests that see too little | Eight of 3,000 fresh swarm seeds fail by faults of the lab | open |  |
+| 40. Found since 0.4.0 | `guard` passes a version that was rolled back while it read | fixed | [40.1](40.1-the-guard-goes-by-old-answers.md) |
+| 40. Found since 0.4.0 | The scrub empties the cache under a load, so a sound release is recalled or a boat has no model | fixed | [40.2](40.2-the-scrub-empties-the-cache.md) |
+| 40. Found since 0.4.0 | A build that ends the daemon keeps the boat from its sound model | fixed | [40.3](40.3-a-build-that-ends-the-daemon.md) |
+| 40. Found since 0.4.0 | A revert that waits for a hanging load is late on a slow disk | open | [40.4](40.4-a-revert-waits-too-long-for-a-hanging-load.md) |
+| 40. Found since 0.4.0 | A gateway that reaches only a follower hides a sick release | fixed | [40.20](40.20-a-gateway-at-a-follower-hides-a-sick-release.md), [880](../880-reports-round-a-cut.md) |
+| 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers | fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
+| 40. Found since 0.4.0 | A notification names only ten boats | fixed | [40.22](40.22-a-notification-names-only-ten-boats.md) |
+| 40. Found since 0.4.0 | The pause that travels missed a superseded version, kept stale receipts, and lost the orders of a shore on 0.4.0 | fixed | [40.40](40.40-gaps-in-the-pause.md) |
+| 40. Found since 0.4.0 | A rotation ends a pause that shore's log has lost, or revives one whose end it has lost | open | [40.41](40.41-a-rotation-and-a-pause-that-shore-lacks.md) |

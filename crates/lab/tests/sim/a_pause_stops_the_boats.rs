@@ -151,3 +151,20 @@ fn a_boat_that_was_away_hears_the_pause_of_a_version_that_is_no_longer_the_newes
     let run = play(RADIOS[0], &paused_by_day("[100]", &newer), "running = 3");
     assert!(switches(&run, 2).is_empty());
 }
+
+#[test]
+fn a_boat_that_loses_its_data_folder_returns_to_the_paused_version_that_it_ran() {
+    let events = [
+        at(0, "publish", "version = 2\ndelta = '1MB'"),
+        at(
+            100,
+            "rollout",
+            "version = 2\nstages = [100]\nsoak = '1h'\nhold_back = { percent = 0, for = '1h' }",
+        ),
+        at(1200, "pause-rollout", "version = 2"),
+        at(1300, "wipe", "boats = 'boat12'\nplace = 'data'"),
+    ];
+    let run = play(RADIOS[0], &events, "running = 2");
+    let loads = run.times(Some("boat12"), |it| matches!(it, Happening::Running { version: 2, .. }));
+    assert!(loads[0] < 1200.0 && loads[loads.len() - 1] > 1300.0, "{loads:?}");
+}

@@ -37,8 +37,8 @@ pub(crate) struct Installed {
     tried: BTreeMap<ReleaseId, u8>,
     /// The versions that have loaded here, and whose places among the fallbacks newer ones took.
     displaced: BTreeSet<ReleaseId>,
-    /// The versions that had loaded before the data folder was replaced, built or not.
-    recalled: BTreeSet<ReleaseId>,
+    /// The versions that have loaded by the boat's service record, built or not.
+    pub recalled: BTreeSet<ReleaseId>,
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
     /// The versions whose rollback the boat may have forgotten. They count as set aside, until a station could have told it.

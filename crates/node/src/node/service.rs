@@ -72,6 +72,10 @@ impl Node {
         self.recall_pauses(
             &self.service.as_ref().map(|keeper| keeper.record.pauses.clone()).unwrap_or_default(),
         );
+        let tracks = self.service.as_ref().map(|keeper| keeper.record.tracks.clone()).unwrap_or_default();
+        self.with_each_track(|track, _| {
+            tracks.get(&track.name).into_iter().for_each(|it| track.resume_service(it))
+        });
     }
 
     /// Whether the data folder has every pause and resume that the boat holds. Shore has its log for that.

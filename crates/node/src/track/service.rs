@@ -20,6 +20,11 @@ impl Track {
         }
     }
 
+    /// Takes the record that the boat starts with. The store has already marked the versions that are built.
+    pub fn resume_service(&mut self, service: &Service) {
+        self.installed.recalled.extend(service.loaded.keys());
+    }
+
     /// Takes what a later record says than the one that the boat started with.
     pub fn recall_service(&mut self, shared: &mut Shared, service: &Service) {
         if service.has_run {
