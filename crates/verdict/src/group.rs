@@ -47,6 +47,8 @@ enum Word<'a> {
     Heard(&'a Measurements),
     /// The boat's neighbours have signed that they no longer hear it.
     Silent,
+    /// They have, but the release does not answer for that. No relay is hiding its reports, so the toss costs no odds.
+    Strayed,
     /// Shore has no recent report, and cannot tell why.
     Missing,
 }
@@ -89,10 +91,10 @@ impl<'a> Group<'a> {
             let is_silent = is_missed && scene.witnesses(boat, &boats) >= heard_mates().clamp(1, WITNESSES);
             let is_staged = stage.includes(boat.id);
             let is_accused = is_staged && (boat.id == toss.drawn) != is_held;
-            let counts = || if is_accused { scene.answers_for(boat) } else { !scene.may_have_moved_on(boat) };
-            let word = match is_silent && counts() {
-                true => Word::Silent,
-                false => scene.fresh(boat).map_or(Word::Missing, Word::Heard),
+            let word = match () {
+                () if is_silent && is_accused && !scene.answers_for(boat) => Word::Strayed,
+                () if is_silent && (is_accused || !scene.may_have_moved_on(boat)) => Word::Silent,
+                () => scene.fresh(boat).map_or(Word::Missing, Word::Heard),
             };
             Member { boat, word, is_missed, is_staged }
         };
@@ -162,7 +164,7 @@ impl<'a> Group<'a> {
         let Some(span) = self.window(probe) else { return Reading::Blank };
         let is_silence = probe.subject == Subject::Fault(Fault::Silence);
         let change = |(index, member): (usize, &Member)| match member.word {
-            Word::Missing => None,
+            Word::Missing | Word::Strayed => None,
             Word::Silent => is_silence.then_some(Change::count(1.0)),
             Word::Heard(heard) => {
                 let has_switched = member.boat.runs == Runs::This && heard.left_at() < span.end;
