@@ -8,18 +8,21 @@ use super::{Recovery, postscripts::from_the_lost_time};
 use crate::{
     context::{Conclusion, Context, TrackFacts},
     log::AuditAction,
-    orders::{Named, Picks, Plan, Rollout},
-    rollout,
+    orders::{Plan, Rollout},
 };
 
 impl Recovery {
     /// The version whose plan may be lost, and the next entry that is due for that. The pause comes first, so that no
     /// crash leaves the rollout going. Call only while nothing is being saved.
-    pub fn replace_lost_plan(&self, track: TrackFacts) -> Option<Conclusion> {
+    pub fn replace_lost_plan(
+        &self,
+        track: TrackFacts,
+        settings: impl FnOnce(Version) -> Plan,
+    ) -> Option<Conclusion> {
         let (cx, ledger) = (track.cx, track.ledger);
         let version =
             self.has_met_a_boat.then(|| unplanned(cx, ledger).or_else(|| changed(cx, ledger)))??;
-        let mut plan = rollout::settings_after(track, version, &Named::default(), &Picks::default()).ok()?;
+        let mut plan = settings(version);
         let staged = ledger.release(version).map_or(0.0, |it| ledger.staged_percent(it));
         if staged > 0.0 && !plan.stages.contains(&staged) {
             plan.stages.retain(|&it| it > staged);

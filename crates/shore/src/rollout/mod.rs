@@ -15,7 +15,7 @@ pub(crate) use self::{
     cohort::{announce_cohort, draw_stage},
     holdback::idle_holdbacks,
     retry::stage_to_retry,
-    settings::{picks_to_note, settings_after, under_way},
+    settings::{picks_to_note, settings, settings_after, under_way},
     steering::{Move, step_after},
     trials::Judging,
     voided_stages::{own_order, own_stage},

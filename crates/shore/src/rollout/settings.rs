@@ -15,7 +15,7 @@ use crate::{
 /// A rotation's entry has the picks of this many of a track's versions: those in service, and then the newest. A thief can stage thousands.
 const MOST_NOTED: usize = 8;
 
-pub(super) fn settings(track: TrackFacts, version: Version) -> Plan {
+pub(crate) fn settings(track: TrackFacts, version: Version) -> Plan {
     with_order(track, version, &Named::default())
 }
 

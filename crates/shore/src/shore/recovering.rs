@@ -9,6 +9,7 @@ use crate::{
     log::{AuditAction, Author, Proposal},
     orders::Refusal,
     recovery::{self, Bookmark},
+    rollout,
 };
 
 impl Shore {
@@ -102,7 +103,8 @@ impl Shore {
 
     /// Makes one entry at a time, since the pause must be in the log before the rollout begins.
     fn replace_lost_plan(&mut self, track: TrackName) -> bool {
-        let next = self.recovery.replace_lost_plan(self.facts(track));
+        let next =
+            self.recovery.replace_lost_plan(self.facts(track), |it| rollout::settings(self.facts(track), it));
         next.map(|(version, action)| self.enter_recovered(track, version, action)).is_some()
     }
 
