@@ -10,14 +10,14 @@ We first thought of keeping the outlines and reading further: every run of each 
 between those. Each such rule would need its own proof, and the last proof, that leaving out a run only makes an answer vaguer, had been wrong.
 So nothing picks runs now, and a named boat and the fleet share one function.
 
-The benchmark is a year of 900 boats that restart daily, in one file. The two programs ran in turn, in the dev profile, on a
-computer that was busy with other builds.
+The benchmark is a year of 900 boats that restart daily, in one file. The two programs ran in turn, three times each, in the
+dev profile, on a computer that was busy with other builds.
 
-| Question | 0.4.0 | Now |
+| Question | 0.4.0, in seconds | Now |
 |---|--:|--:|
-| Every boat at one time | 0.44 s | 0.86 s |
-| Every boat that ran one version | 0.31 s | 0.99 s |
-| Every boat's last week | 0.27 s | 0.84 s |
+| Every boat at one time | 0.44, 0.18, 0.44 | 0.86, 1.00, 0.91 |
+| Every boat that ran one version | 0.31, 0.29, 0.70 | 0.99, 1.05, 1.46 |
+| Every boat's last week | 0.27, 0.28, 0.47 | 0.84, 0.84, 0.96 |
 
 On a real shore with that year in both places, the first two took 1.5 and 2.1 s, with the command's own work. The first question after the
 upgrade took 7 s, since the files had no sums yet.
@@ -56,3 +56,7 @@ succeeded since, and a revert that was hidden by an old disk was not listed.
 
 The stories' boat is a model, and does not run the journal's own code or shore's choice of staged boats. The simulator checks the first
 against its detectors, and now also holds an `unsure` span to the versions that it names. Tests of real daemons check the second.
+
+Thirteen unit tests of the files and of the boat's journal were each seen to fail with their fix taken out. A real shore and boat also
+went from 0.4.0 to this release, back, and forward again on the same folders, with a release under each. Both programs' commands gave
+every version and report, with no warning and no loss.

@@ -12,4 +12,4 @@
 
 **Cost.** A backup writes the history row by row, which takes about half a minute for a year of 900 boats.
 
-**What is left.** If an earlier run is damaged in every copy that the shores have, no boat is asked for it again. The answer calls it `lost`.
+**What is left.** If an earlier run is damaged in every copy that the shores have, no boat is asked for it again. The answer calls it `lost`. Shore cannot tell such a run from one that the boat has lost too, and a receipt has no room to say how far back to go. `a_run_that_every_copy_has_lost_is_asked_for_again` is expected to fail.

@@ -138,3 +138,15 @@ fn runs_that_follow_each_other_in_a_circle_are_still_listed() {
     );
     assert_eq!(at(&chronicle, T - MINUTE), [Ok(2)]);
 }
+
+/// A boat goes back only until shore has the entry before its piece. See journal/bugs/35.5.
+#[test]
+#[should_panic = "shore does not ask"]
+fn a_run_that_every_copy_has_lost_is_asked_for_again() {
+    let mut chronicle = Chronicle::default();
+    let runs = [page(1, None, 0, &[(0, 1)], HOUR), page(2, Some(1), 0, &[(0, 2)], HOUR)];
+    send(&mut chronicle, T, true, &runs);
+    let mut damaged = Chronicle::from_iter(chronicle.run(RunId(2)).cloned());
+    let receipt = send(&mut damaged, T + HOUR, false, &[page(2, Some(1), 1, &[], 2 * HOUR)]);
+    assert!(receipt == Receipt::Lacking, "shore does not ask");
+}
