@@ -1,4 +1,4 @@
-//! Keeps the [pauses](crate::pauses) in shore's log and those at sea in step.
+//! Keeps the [`pauses`] in shore's log and those at sea in step.
 
 use super::Shore;
 use crate::{

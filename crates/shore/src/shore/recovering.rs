@@ -1,4 +1,4 @@
-//! What shore does on finding that it may know less than it once did. [`recovery`](crate::recovery) has the rules.
+//! What shore does on finding that it may know less than it once did. [`recovery`] has the rules.
 
 use driftnet_node::Ticket;
 use driftnet_release::{TrackName, Version};
