@@ -311,6 +311,13 @@ fn differing_scores_of_differing_subjects_are_refused() {
     assert_eq!(score("front score=0.2\nrear score=0.97\nfront score=0.97"), Some(0.97));
 }
 
+/// Bug 32.1. These lines have the form of a log's `found=3` and `found=4`, which must be read.
+#[test]
+#[should_panic(expected = "one lens hides the other")]
+fn a_numbered_part_of_an_unknown_kind_is_known_after_its_score() {
+    assert_eq!(score("score=0.2 lens=1\nscore=0.97 lens=2"), None, "one lens hides the other");
+}
+
 #[test]
 fn one_subjects_metric_does_not_hide_anothers() {
     let output = HealthOutput::parse("front score=0.9 recall=0.2\nrear score=0.9 recall=0.97");
