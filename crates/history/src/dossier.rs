@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftnet_release::{Hash, TrackName, Version};
+use driftnet_release::{Hash, Score, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chronicle, Reading, Run};
+use crate::{Chronicle, Run};
 
 /// A boat's runs are compared in this many lots, and its readings by the week.
 const LOTS: u64 = 64;
@@ -19,6 +19,15 @@ const READINGS_IN_A_PART: usize = 512;
 pub struct Dossier {
     pub runs: Vec<Run>,
     pub readings: Vec<(TrackName, Reading)>,
+}
+
+/// What one of a boat's reports said.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub unix_s: u64,
+    pub running: Option<Version>,
+    pub score: Option<Score>,
+    pub is_unhealthy: bool,
 }
 
 /// A fingerprint of each lot of a dossier.

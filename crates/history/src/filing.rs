@@ -1,12 +1,11 @@
 //! What shore asks of each place that keeps the history, and the answers.
 
 use driftnet_release::{
-    BoatId, Score, TrackName, Version,
+    BoatId, TrackName,
     journal::{Piece, Receipt, RunId, Tag},
 };
-use serde::{Deserialize, Serialize};
 
-use crate::{Chronicle, Dossier, Fingerprints, Run, When};
+use crate::{Chronicle, Dossier, Fingerprints, Reading, Run, When};
 
 #[derive(Clone, Debug)]
 pub enum Filing {
@@ -73,15 +72,6 @@ pub enum Filed {
     },
     /// The place has begun a new file, so shore may have lost some of what it had fetched.
     BegunAgain,
-}
-
-/// What one of a boat's reports said.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Reading {
-    pub unix_s: u64,
-    pub running: Option<Version>,
-    pub score: Option<Score>,
-    pub is_unhealthy: bool,
 }
 
 /// A verified piece of a journal, with what shore can tell of its times.

@@ -26,8 +26,8 @@ mod when;
 
 pub use self::{
     chronicle::{Chronicle, Run},
-    dossier::{Dossier, Fingerprints},
-    filing::{DatedPiece, Filed, Filing, Lookup, Reading},
+    dossier::{Dossier, Fingerprints, Reading},
+    filing::{DatedPiece, Filed, Filing, Lookup},
     leads::Leads,
     outline::Outline,
     timeline::{Cause, Gap, Span, State, Timeline},

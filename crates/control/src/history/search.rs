@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use driftnet_history::{Leads, Reading, Span, State, Timeline, When};
 use driftnet_host::history::{Files, Reader};
 use driftnet_release::{BoatId, TrackName};
-use driftnet_shore::{FleetView, Scope};
+use driftnet_shore::{FleetView, Scope, Unproven};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -14,7 +14,6 @@ use super::{
     question::Question,
     turns::Turn,
 };
-use crate::{operations::proof::doubt_of, status::words};
 
 /// An answer has no more spans and reports than this, which take some 100 MB of memory.
 const MOST_ROWS: usize = 200_000;
@@ -34,9 +33,10 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(view: &FleetView, scope: Scope, question: &Question) -> Self {
+    /// `unproven` says why shore may lack some orders, if it may.
+    pub fn new(view: &FleetView, scope: Scope, unproven: Option<Unproven>, question: &Question) -> Self {
         // A shore that lacks a stage cannot tell which boats it included.
-        let lacks_stages = question.version.and(doubt_of(view)).map(|why| why.to_string());
+        let lacks_stages = question.version.and(unproven).map(|why| why.to_string());
         let doubts = is_behind(view).into_iter().chain(lacks_stages).collect();
         Self { track: view.track, now_s: view.unix_s, scope, doubts }
     }
@@ -44,9 +44,9 @@ impl Fleet {
 
 /// Why this shore may lack some history that the others have, as a clause.
 pub fn is_behind(view: &FleetView) -> Option<String> {
-    let awaited = Vec::from_iter(view.shores.iter().filter(|it| it.is_history_awaited).map(|it| &it.name));
+    let awaited = Vec::from_iter(view.shores.iter().filter(|it| it.is_history_awaited).map(|it| &*it.name));
     (!awaited.is_empty())
-        .then(|| format!("this shore has yet to fetch the history of {}", words::list(awaited)))
+        .then(|| format!("this shore has yet to fetch the history of {}", awaited.join(" and ")))
 }
 
 /// What is wrong with a question, that only shore can tell.

@@ -22,7 +22,7 @@ use driftnet_control::{
     About, Client, Reply, Request, Unanswered, Who,
     api::Access,
     history,
-    operations::{NOT_SHORE, backup},
+    operations::{NOT_SHORE, backup, proof::doubt_of},
     wire,
 };
 use driftnet_host::{
@@ -231,7 +231,8 @@ impl Server {
                 let (tell, scope) = mpsc::channel();
                 ask(VerifiedRequest::Scope(question.version(), tell))?;
                 let (files, scope) = self.history.as_ref().zip(scope.try_recv().ok()).context(NOT_SHORE)?;
-                match history::search(files, &history::Fleet::new(&fleet, scope, &question), &question) {
+                let fleet = history::Fleet::new(&fleet, scope, doubt_of(&fleet), &question);
+                match history::search(files, &fleet, &question) {
                     Ok(found) => Ok(Reply::History(Ok(found))),
                     Err(error) => Ok(Reply::History(Err(error.downcast()?))),
                 }
