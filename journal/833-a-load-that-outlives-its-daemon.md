@@ -2,7 +2,7 @@
 
 **The problem.** A daemon that was killed in a revert took its `activate` with it. Nobody then knew whether the fallback had loaded, so the
 deputy stopped a sound detector at 20 seconds, and the next daemon stopped it again ([33.9](bugs/33.9-the-deputy-stops-a-sound-detector.md)).
-[Entry 247](247-the-stops-that-look-needless.md) had named a record in memory as the best next step.
+[Entry 247](247-needless-stops.md) had named a record in memory as the best next step.
 
 **The decision.** The supervisor of such a load sees it to its end, until half a second before the deputy is due. It notes a success in
 `/dev/shm` before it tells the daemon. The deputy and the next daemon read that note.

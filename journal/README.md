@@ -35,7 +35,7 @@ The sections below list every entry by the time at which it was written, includi
 | **The verdict** | [staged is not loaded](820-staged-is-not-loaded.md) · [whose score it is](870-whose-score-it-is.md) · [reports round a cut](880-reports-round-a-cut.md) |
 | **What a boat runs** | [what the detector has](830-what-the-detector-has.md) · [a boot on disks that take no write](831-a-boot-on-disks-that-take-no-write.md) · [preloaded stages lie apart](832-preloaded-stages-lie-apart.md) · [a load that outlives its daemon](833-a-load-that-outlives-its-daemon.md) · [what the loop may wait for](871-what-the-loop-may-wait-for.md) · [what a suspension counts for](881-what-a-suspension-counts-for.md) |
 | **The history** | [no short cuts](840-a-history-with-no-short-cuts.md) · [sums beside the old tables](841-sums-beside-the-old-tables.md) |
-| **Checking** | [CI gives the daemons the machine](850-ci-gives-the-daemons-the-machine.md) |
+| **Checking** | [CI gives the daemons the machine](850-ci-gives-the-daemons-the-machine.md) · [a second reading of the changed tests](891-a-second-reading-of-the-changed-tests.md) |
 
 ## From release 0.2.0 to 0.4.0
 

@@ -15,3 +15,5 @@ what its log has.
 
 **What could fix it.** A boat could tell its voided order for as long as it obeys that, and a shore that has lost its log could
 enter it as a pause. A thief's pause would then outlast the rotation until the operator resumes. This has not been tried.
+
+**Tests.** [Those of open bugs](../../verify/open-bugs/test_pauses.py) are expected to fail.

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 808, 621 are fixed, 84 are partly fixed, 64 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 813, 619 are fixed, 86 are partly fixed, 69 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -755,7 +755,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 30. Staged is not loaded | Another metric is averaged into the score | fixed | [30.7](30.7-a-metric-is-averaged-into-the-score.md) |
 | 30. Staged is not loaded | The holdback runs out while no boat runs the version | fixed | [30.8](30.8-the-holdback-runs-out-unused.md) |
 | 31. A pause stops no boat | Pausing a rollout stops no staged boat. Left: an export carries the pause only in a second file, and the API's export not at all | partly fixed | [31.1](31.1-a-pause-stops-no-boat.md), [860](../860-a-pause-that-travels.md) |
-| 32. `health`, and the protocol loop | One camera's or class's score hides another's | fixed | [32.1](32.1-one-subjects-score-hides-anothers.md) |
+| 32. `health`, and the protocol loop | One camera's or class's score hides another's. Left: a part whose number follows its score, under a name that is not known for a part's | partly fixed | [32.1](32.1-one-subjects-score-hides-anothers.md) |
 | 32. `health`, and the protocol loop | A long report from `health` freezes a boat past a rollback | fixed | [32.2](32.2-a-long-report-freezes-a-boat.md) |
 | 32. `health`, and the protocol loop | A gate's socket on a hung mount keeps a boat from reverting | fixed | [32.3](32.3-a-gate-on-a-hung-mount.md) |
 | 33. What a boat cannot know | One failed reload lets a boat switch without asking `may_switch` | fixed | [33.1](33.1-a-failed-reload-skips-the-question.md), [830](../830-what-the-detector-has.md) |
@@ -777,7 +777,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 35. The history | A brief wrong clock moves times that were recorded rightly | fixed | [35.2](35.2-a-wrong-clock-moves-what-was-recorded-rightly.md) |
 | 35. The history | `--version` leaves out a revoked boat, an unheard one, and one that could not revert | fixed | [35.3](35.3-the-history-of-a-version-leaves-boats-out.md) |
 | 35. The history | An old data folder hides a version | fixed | [35.4](35.4-an-old-data-folder-hides-a-version.md) |
-| 35. The history | Questions and backups read one place, and tell nobody of damage | fixed | [35.5](35.5-readers-use-one-place-and-tell-nobody-of-damage.md), [841](../841-sums-beside-the-old-tables.md) |
+| 35. The history | Questions and backups read one place, and tell nobody of damage | partly fixed | [35.5](35.5-readers-use-one-place-and-tell-nobody-of-damage.md), [841](../841-sums-beside-the-old-tables.md) |
 | 35. The history | A flipped bit names a version that never existed | fixed | [35.6](35.6-a-flipped-bit-names-a-version-that-never-was.md) |
 | 35. The history | A crash, or another program's read, makes it unreadable | fixed | [35.7](35.7-a-crash-or-another-reader-locks-the-history.md) |
 | 35. The history | Replacing the shores in turn loses a boat's history | fixed | [35.8](35.8-replacing-the-shores-loses-the-history.md) |
@@ -815,5 +815,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 40. Found since 0.4.0 | A gateway that reaches only a follower hides a sick release | fixed | [40.20](40.20-a-gateway-at-a-follower-hides-a-sick-release.md), [880](../880-reports-round-a-cut.md) |
 | 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers | fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
 | 40. Found since 0.4.0 | A notification names only ten boats | fixed | [40.22](40.22-a-notification-names-only-ten-boats.md) |
+| 40. Found since 0.4.0 | The detector that a failed config started runs on with a rolled-back model | open | [40.30](40.30-a-failed-configs-detector-runs-on.md) |
+| 40. Found since 0.4.0 | A hold that is heard in a look back sends a boat back to the config that made it deaf | open | [40.31](40.31-a-hold-in-a-look-back.md) |
+| 40. Found since 0.4.0 | A boat that was away gives up on a config before the program that it needs has arrived | open | [40.32](40.32-a-config-fails-before-its-program-arrives.md) |
+| 40. Found since 0.4.0 | A whole export cannot be built on an island, and `export` does not say so | open | [40.33](40.33-an-export-that-leads-from-no-model.md) |
+| 40. Found since 0.4.0 | A backup silently lacks the program of `notify.command` | open | [40.34](40.34-a-backup-lacks-the-program-that-notifies.md) |
 | 40. Found since 0.4.0 | The pause that travels missed a superseded version, kept stale receipts, and lost the orders of a shore on 0.4.0 | fixed | [40.40](40.40-gaps-in-the-pause.md) |
 | 40. Found since 0.4.0 | A rotation ends a pause that shore's log has lost, or revives one whose end it has lost | open | [40.41](40.41-a-rotation-and-a-pause-that-shore-lacks.md) |

@@ -8,7 +8,7 @@ use std::{
     sync::LazyLock,
 };
 
-use regex::Regex;
+use regex::{Match, Regex};
 
 use super::{SCORE, WORD, is_fraction, number};
 
@@ -76,7 +76,12 @@ impl Outline {
         self.open.truncate(self.open.partition_point(|&(above, _)| above < depth));
         let headings = self.open.last().map(|&(_, heading)| heading).or(self.title);
         let subject = Subject { headings, words: (!words.is_empty()).then(|| hash(words)) };
-        let as_heading = hash((subject.headings, subject.words));
+        // Above indented lines, the first word of `front: 120` names them, and no metric.
+        let first_word = WORD
+            .find_iter(&timeless)
+            .map(|it| it.as_str().to_lowercase())
+            .find(|it| it.starts_with(char::is_alphabetic) && !LOG_LEVELS.contains(&it.as_str()));
+        let as_heading = hash((subject.headings, subject.words, first_word));
         self.open.push((depth, as_heading));
         if is_title {
             self.title = Some(as_heading);
@@ -108,11 +113,17 @@ fn naming_words(line: &str) -> Vec<String> {
             _ => score.map_or(is_tied || words.len() == 1, |score| at > score),
         }
     };
+    // In `front: 29.9 fps`, it is the unit that says what the number measures.
+    let has_a_unit = |at: usize| {
+        let follows = |next: &Match| line[words[at].end()..next.start()].trim().is_empty();
+        words.get(at + 1).is_some_and(follows) && !says_nothing(at + 1) && !says_nothing(at + 2)
+    };
     let is_naming = |&at: &usize| {
         let word = words[at].as_str();
         // In `camera 2: 0.9` and `front 12.5 score=0.9`, the word before the number is no mere name of a metric.
         let names_a_metric = says_nothing(at + 1)
             && number(word).is_none()
+            && (!has_a_unit(at + 1) || has_one_of(PROGRESS, word))
             && (score.is_none_or(|score| at > score) || is_tied(at + 1) || has_one_of(PROGRESS, word));
         !says_nothing(at)
             && !names_a_metric

@@ -311,6 +311,16 @@ fn differing_scores_of_differing_subjects_are_refused() {
     assert_eq!(score("front score=0.2\nrear score=0.97\nfront score=0.97"), Some(0.97));
 }
 
+#[test]
+fn a_name_that_a_number_follows_still_names_a_subject() {
+    for form in ["WHO: 29.9 fps, score: VALUE", "WHO: 120 frames\n  score: VALUE", "WHO: 120\n  score: VALUE"]
+    {
+        let line = |who, value| form.replace("WHO", who).replace("VALUE", value) + "\n";
+        assert_eq!(score(&(line("front", "0.2") + &line("rear", "0.97"))), None, "{form:?}");
+        assert_eq!(score(&(line("rear", "0.2") + &line("rear", "0.97"))), Some(0.97), "{form:?}");
+    }
+}
+
 /// Bug 32.1. These lines have the form of a log's `found=3` and `found=4`, which must be read.
 #[test]
 #[should_panic(expected = "one lens hides the other")]
