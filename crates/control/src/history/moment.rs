@@ -1,6 +1,6 @@
 //! A time as an operator writes it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftnet_host::quantities;
 use jiff::{
     Timestamp,
@@ -22,6 +22,8 @@ pub(super) enum Second {
     Last,
 }
 
+/// The library takes a frame of the stack for each open bracket, and the API reads times inside shore's daemon.
+const LONGEST: usize = 100;
 /// The names of zones that mean different ones in different countries.
 const AMBIGUOUS_ZONES: [&str; 12] =
     ["adt", "ast", "bst", "cdt", "cst", "est", "gst", "ist", "mst", "pst", "sst", "nst"];
@@ -36,6 +38,7 @@ impl Moment {
                  \"2026-03-10 14:05+01:00\", \"3h ago\" or \"now\""
             )
         };
+        ensure!(text.len() <= LONGEST, advice());
         if text == "now" {
             return Ok(Self::SecondsAgo(0));
         }
@@ -84,9 +87,10 @@ fn one_reading_of(text: &str) -> Option<i64> {
     here.filter(|_| here == there)
 }
 
-/// The library reads `03/04/2026` as in the United States, `10-03-26` with the year first, and `IST` as in India.
+/// The library reads `03/04/2026` as in the United States, `10-03-26` with the year first, `10 Mar 26` with it last, and `IST` as in India.
 fn has_two_meanings(text: &str) -> bool {
-    let text = text.to_lowercase();
+    let text = text.to_lowercase().replace(".m.", "m");
+    let has_a_whole_year = text.split(|it: char| !it.is_ascii_digit()).any(|number| number.len() >= 4);
     let is_unclear_date = |word: &str| {
         let numbers = Vec::from_iter(
             word.split(['/', '-', '.']).take_while(|it| it.starts_with(|it: char| it.is_ascii_digit())),
@@ -98,7 +102,8 @@ fn has_two_meanings(text: &str) -> bool {
     };
     let is_unclear_zone =
         |word: &str| AMBIGUOUS_ZONES.contains(&word) || word.len() == 1 && !["z", "t"].contains(&word);
-    text.split([' ', 't']).any(is_unclear_date)
+    !has_a_whole_year
+        || text.split([' ', 't']).any(is_unclear_date)
         || text.split(|it: char| !it.is_alphabetic()).any(is_unclear_zone)
         || text.ends_with(" t")
 }
@@ -154,6 +159,7 @@ mod tests {
             "Thu Jan 1 01:00:00 2026 +0100",
             "Thu, 01 Jan 2026 01:00:00 +0100",
             "1 January 2026 1:00 am CET",
+            "Jan 1, 2026 1:00 a.m. CET",
             "@1767225600",
         ];
         let is_misread =
@@ -176,11 +182,19 @@ mod tests {
             "2026-03-10T14:05 01:00",
             "10 March 14:05Z",
             "14:05Z",
+            "26 Mar 10",
             "yesterday",
             "2026",
         ];
         let is_read = |text: &&str| Moment::parse(text, Second::First).is_ok();
         assert_eq!(Vec::from_iter(spellings.into_iter().filter(is_read)), [""; 0]);
+    }
+
+    #[test]
+    fn brackets_without_end_do_not_overflow_the_stack() {
+        assert!(
+            [LONGEST, 60_000].iter().all(|&count| Moment::parse(&"(".repeat(count), Second::First).is_err())
+        );
     }
 
     #[test]
