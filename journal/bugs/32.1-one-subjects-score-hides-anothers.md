@@ -18,7 +18,7 @@ reading if the start of the output was lost. See [870](../870-whose-score-it-is.
 **Cost.** A boat that prints `warm-up score=0.5` and then `final score=0.93` loses its score, and must drop the word `final`.
 
 **A gap in the fix.** An independent check found that it took the first word of `front: 29.9 fps, score: 0.2` for the name of a metric, so
-`rear` hid `front` where 0.4.0 had refused. A word now names a subject if its number has a unit, or if it heads indented lines.
+`rear` hid `front` where 0.4.0 had refused. A word now names a subject if its number has a unit, if it is in a heading, or if an earlier line of the same shape has another word in its place.
 `a_name_that_a_number_follows_still_names_a_subject` shows that.
 
 **Left.** `score=0.2 lens=1` and then `score=0.97 lens=2` give 0.97, since they have the form of a log's `found=1` and `found=2`.

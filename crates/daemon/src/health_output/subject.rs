@@ -4,6 +4,7 @@
 //! So an unforeseen way of naming a part can cause a refusal, and not a wrong score.
 
 use std::{
+    collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
     sync::LazyLock,
 };
@@ -37,16 +38,22 @@ pub struct Subject {
     headings: Option<u64>,
     /// Of the line's own words.
     words: Option<u64>,
+    /// How many names of other values stand before the score, and their hash.
+    lead: Option<(usize, u64)>,
 }
 
 impl Subject {
     pub fn is_the_whole_model(self) -> bool {
-        self == Self::default()
+        self.headings.is_none() && self.words.is_none()
     }
 
     /// A line that names nothing speaks for all that came before it under its heading, as a total does.
     pub fn sums_up(self, earlier: Self) -> bool {
-        self.is_the_whole_model() || self.words.is_none() && self.headings == earlier.headings
+        // Lines of one shape with other names, as `front_fps=30` and `rear_fps=30` make them, are about other parts.
+        let is_a_sibling =
+            self.lead.zip(earlier.lead).is_some_and(|(own, other)| own.0 == other.0 && own != other);
+        !is_a_sibling
+            && (self.is_the_whole_model() || self.words.is_none() && self.headings == earlier.headings)
     }
 }
 
@@ -67,7 +74,12 @@ impl Outline {
         let depth = line.len() - line.trim_start().len();
         let timeless = TIME.replace_all(line, " ");
         let words = naming_words(&timeless);
-        let is_title = depth == 0 && !words.is_empty() && (TITLE.is_match(line) || is_only_a_part(&timeless));
+        let (names, before_score) = names(&timeless);
+        let naming = BTreeSet::from_iter(&words);
+        let lead = Vec::from_iter(names[..before_score].iter().filter(|it| !naming.contains(it)));
+        let is_title = depth == 0
+            && !(words.is_empty() && names.is_empty())
+            && (TITLE.is_match(line) || is_only_a_part(&timeless));
         // A title heads what follows it, unless that is indented, when it heads only the indented lines.
         if is_title || self.is_just_below_title && depth > 0 {
             self.title = None;
@@ -75,13 +87,9 @@ impl Outline {
         self.is_just_below_title = is_title;
         self.open.truncate(self.open.partition_point(|&(above, _)| above < depth));
         let headings = self.open.last().map(|&(_, heading)| heading).or(self.title);
-        let subject = Subject { headings, words: (!words.is_empty()).then(|| hash(words)) };
-        // Above indented lines, the first word of `front: 120` names them, and no metric.
-        let first_word = WORD
-            .find_iter(&timeless)
-            .map(|it| it.as_str().to_lowercase())
-            .find(|it| it.starts_with(char::is_alphabetic) && !LOG_LEVELS.contains(&it.as_str()));
-        let as_heading = hash((subject.headings, subject.words, first_word));
+        let lead = (!lead.is_empty()).then(|| (lead.len(), hash(lead)));
+        let subject = Subject { headings, words: (!words.is_empty()).then(|| hash(words)), lead };
+        let as_heading = hash((subject.headings, subject.words, names));
         self.open.push((depth, as_heading));
         if is_title {
             self.title = Some(as_heading);
@@ -94,6 +102,23 @@ impl Outline {
 fn is_only_a_part(line: &str) -> bool {
     let words = Vec::from_iter(WORD.find_iter(line).map(|word| word.as_str()));
     words.len() == 2 && words.iter().any(|word| has_one_of(PARTS, word))
+}
+
+/// Every word that could be a part's name, even if a number follows it, and how many of them come before a score.
+fn names(line: &str) -> (Vec<String>, usize) {
+    let (mut names, mut before_score) = (Vec::new(), None);
+    for word in WORD.find_iter(line).map(|it| it.as_str().to_lowercase()) {
+        let is_progress = word.split(['_', '-', '.']).all(|it| has_one_of(PROGRESS, it));
+        if word == SCORE {
+            before_score.get_or_insert(names.len());
+        } else if word.starts_with(char::is_alphabetic)
+            && !is_progress
+            && !LOG_LEVELS.contains(&word.as_str())
+        {
+            names.push(word);
+        }
+    }
+    (names, before_score.unwrap_or(0))
 }
 
 fn naming_words(line: &str) -> Vec<String> {

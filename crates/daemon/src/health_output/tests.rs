@@ -313,8 +313,18 @@ fn differing_scores_of_differing_subjects_are_refused() {
 
 #[test]
 fn a_name_that_a_number_follows_still_names_a_subject() {
-    for form in ["WHO: 29.9 fps, score: VALUE", "WHO: 120 frames\n  score: VALUE", "WHO: 120\n  score: VALUE"]
-    {
+    for form in [
+        "WHO_fps=30 score=VALUE",
+        "WHO=0.5 score=VALUE",
+        "WHO: 85% lit, score: VALUE",
+        "WHO 0.5:\nscore: VALUE",
+        "== WHO: 120 frames ==\nscore=VALUE",
+        "[WHO] 12.5 fps\n  score: VALUE",
+        r#"{"WHO": 0.5, "score": VALUE}"#,
+        "WHO: 29.9 fps, score: VALUE",
+        "WHO: 120 frames\n  score: VALUE",
+        "WHO: 120\n  score: VALUE",
+    ] {
         let line = |who, value| form.replace("WHO", who).replace("VALUE", value) + "\n";
         assert_eq!(score(&(line("front", "0.2") + &line("rear", "0.97"))), None, "{form:?}");
         assert_eq!(score(&(line("rear", "0.2") + &line("rear", "0.97"))), Some(0.97), "{form:?}");

@@ -159,12 +159,12 @@ fn a_boat_that_loses_its_data_folder_returns_to_the_paused_version_that_it_ran()
         at(
             100,
             "rollout",
-            "version = 2\nstages = [100]\nsoak = '1h'\nhold_back = { percent = 0, for = '1h' }",
+            "version = 2\nstages = [100]\nsoak = '20m'\nhold_back = { percent = 0, for = '1h' }",
         ),
-        at(1200, "pause-rollout", "version = 2"),
-        at(1300, "wipe", "boats = 'boat12'\nplace = 'data'"),
+        at(1500, "pause-rollout", "version = 2"),
+        at(1600, "wipe", "boats = 'boat12'\nplace = 'data'"),
     ];
     let run = play(RADIOS[0], &events, "running = 2");
     let loads = run.times(Some("boat12"), |it| matches!(it, Happening::Running { version: 2, .. }));
-    assert!(loads[0] < 1200.0 && loads[loads.len() - 1] > 1300.0, "{loads:?}");
+    assert!(loads[0] < 1500.0 && loads[loads.len() - 1] > 1600.0, "{loads:?}");
 }
