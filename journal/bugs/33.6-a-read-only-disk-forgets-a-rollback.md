@@ -9,7 +9,8 @@
 
 **Fix.** A boot at which no place takes a write runs no version that is on trial, until the boat has met a station. That also covers a full
 ZFS or btrfs ([2.45](2.45-no-reserve-on-btrfs.md)). [831](../831-a-boot-on-disks-that-take-no-write.md) has the design, the cost and what is left. The lab's checker no
-longer excuses such a boat. The outside check excused even one whose daemon had only restarted, and now wants a power cut.
+longer excuses such a boat. It allows the step back only if the lab itself has put both disks out of order. At first it took the boat's own probe for that,
+which a review showed could excuse a wrong probe. The outside check excused even one whose daemon had only restarted, and now wants a power cut.
 
 **Tests.** `both_places_still_read_only_on_a_canary_that_is_alone` and the two after it, and on real daemons
 `a_canary_that_boots_on_such_disks_runs_its_older_version_until_it_meets_a_station`.

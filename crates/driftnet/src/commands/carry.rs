@@ -58,10 +58,14 @@ impl Import {
                 !self.station.is_remote(),
                 "--stopped is for a folder on this computer; unset DRIFTNET_SHORE"
             );
-            rereadable(&self.file)
+            let can_build = rereadable(&self.file)
                 .and_then(|file| preload(&file, &self.station.local))
                 .with_context(failed)?;
-            "It is saved in the data folder. The boat builds it at its start, and switches once a station tells it of its stage."
+            if can_build {
+                "It is saved in the data folder. The boat builds it at its start, and switches once it meets the fleet."
+            } else {
+                "It is saved in the data folder."
+            }
         } else if let Some(contents) = self.import().with_context(failed)? {
             return format.print(&contents);
         } else {

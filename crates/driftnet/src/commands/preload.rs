@@ -6,7 +6,7 @@ use std::{fs::File, io::Read, iter::successors};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_control::bundle::{BundleReader, news};
-use driftnet_host::{data::Data, identity, owner};
+use driftnet_host::{Unfinished, data::Data, identity, owner, warn};
 use driftnet_node::{Ledger, Ledgers};
 use driftnet_release::{Content, Part, Record, Release, Verified};
 use driftnet_store::{Contents, Done, Job, Store};
@@ -17,8 +17,9 @@ use super::{
     terminal::{bar, busy},
 };
 
-/// The second place is left alone, since an image has none yet. The daemon fills it when it starts.
-pub fn preload(export: &File, station: &StationArgs) -> Result<()> {
+/// The second place is left alone, since an image has none yet. The daemon fills it when it starts. Returns whether the
+/// folder can now build all that boats are to run.
+pub fn preload(export: &File, station: &StationArgs) -> Result<bool> {
     owner::become_owner(&station.config, false)?;
     let config = station.config()?;
     ensure!(
@@ -43,7 +44,19 @@ pub fn preload(export: &File, station: &StationArgs) -> Result<()> {
         .context("only a part of it is saved, which does no harm; run the same command again")?;
     drop((store, lock));
     let saved = Data::open(&config.data)?.contents;
-    after.iter().try_for_each(|ledger| ensure_buildable(ledger, &saved))
+    match after.iter().try_for_each(|ledger| ensure_buildable(ledger, &saved)) {
+        Ok(()) => Ok(true),
+        Err(gap) if is_new => Err(Unfinished(format!(
+            "{gap}. Its records are saved, but a new boat would fetch the model by radio. Use a whole export, or publish the \
+             model with `--base 1` and preload that"
+        ))
+        .into()),
+        // A boat in service may be brought the file only for its rollbacks.
+        Err(gap) => {
+            warn(format_args!("Warning: {gap}. If the boat is to run it, it will fetch the rest by radio."));
+            Ok(false)
+        }
+    }
 }
 
 fn is_a_stage(record: &Record) -> bool {
@@ -101,8 +114,7 @@ fn ensure_buildable(ledger: &Ledger, saved: &Contents) -> Result<()> {
         ensure!(
             root.is_some_and(is_built),
             "version {}{} cannot be built from this file and what the folder has, since a delta on the way to it is \
-             missing. Its records are saved, and a boat would fetch the model by radio. Use a whole export, or publish the \
-             model with `--base 1` and preload that",
+             missing",
             goal.version,
             on_track.unwrap_or_default()
         );

@@ -92,7 +92,9 @@ fn boats_from_one_image_switch_only_on_the_fleets_word_and_a_preload_must_be_who
     harbour.at_shore("export all");
     harbour.at_shore("export records --records-only");
     ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
-    harbour.refused("import records --stopped --config image/driftnet.toml", &["version 2 cannot be built"]);
+    let halfway = harbour.run("import records --stopped --config image/driftnet.toml");
+    let is_told = String::from_utf8_lossy(&halfway.stderr).contains("version 2 cannot be built");
+    assert!(halfway.status.code() == Some(8) && is_told, "{halfway:?}");
     harbour.ok("import all --stopped --config image/driftnet.toml");
 
     for boat in ["brant", "coot"] {
@@ -108,6 +110,20 @@ fn boats_from_one_image_switch_only_on_the_fleets_word_and_a_preload_must_be_who
     harbour.start("auk");
     ["brant", "coot"].iter().for_each(|boat| harbour.wait_running(boat, 2));
     assert_eq!(harbour.count("coot", "built", 2), 1);
+}
+
+#[test]
+fn a_stopped_boat_in_service_takes_a_rollback_from_an_export_with_no_deltas() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_for("auk", "activated", 2);
+    harbour.stop("auk", Signal::TERM);
+    harbour.at_shore("rollback 2");
+    harbour.release(3);
+    harbour.at_shore("export records --records-only");
+    let warnings = harbour.warnings("import records --stopped --config auk/driftnet.toml");
+    assert!(warnings.contains("version 3 cannot be built"), "{warnings}");
+    harbour.refused("guard --config auk/driftnet.toml", &["rolled back"]);
 }
 
 #[test]

@@ -15,8 +15,6 @@ use crate::{history::Happening, units::Micros};
 pub(super) struct Daemon {
     pub node: Station,
     pub lanes: Lanes,
-    /// It started on a version that was on trial, and neither place took a write.
-    pub is_unwritable: bool,
     /// What the detector's command will do, and when.
     under_way: Vec<(Micros, Work)>,
 }
@@ -58,7 +56,6 @@ impl Daemon {
         Ok(Self {
             node,
             lanes: Lanes::new(store, disk.clone(), second.clone(), world.processor),
-            is_unwritable,
             under_way: Vec::new(),
         })
     }

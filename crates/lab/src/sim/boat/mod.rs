@@ -21,7 +21,7 @@ use driftnet_node::{
 };
 use driftnet_release::{BoatId, TrackName, Version, journal::BootId, verdict::Metric};
 use driftnet_shore::{Event, backhaul};
-use driftnet_store::{Done, Place, Store};
+use driftnet_store::{Done, Place, RECORDS, SECOND_RECORDS, Store};
 use rand::RngExt;
 
 use super::{
@@ -337,7 +337,9 @@ impl Boat {
                 if world.true_radio.unyielding.iter().any(|name| name == world.chart.name(self.station)) {
                     daemon.node.state_other_traffic(RadioNumber::FIRST, OtherTraffic::Absent);
                 }
-                self.note(daemon.is_unwritable.then_some(Happening::StartedUnwritable));
+                let is_unwritable = self.disk.bars_writes_to(RECORDS[0], self.disk_time())
+                    && self.second.bars_writes_to(SECOND_RECORDS, self.disk_time());
+                self.note(is_unwritable.then_some(Happening::StartedUnwritable));
                 self.daemon = Some(Box::new(daemon));
                 self.read_clocks(world);
             }

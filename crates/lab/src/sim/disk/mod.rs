@@ -195,6 +195,15 @@ impl MemoryDisk {
         !state.full && !state.read_only
     }
 
+    /// Whether the lab keeps this log from taking an entry. A full disk does so only if there is no log yet.
+    pub fn bars_writes_to(&self, log: &str, now: Duration) -> bool {
+        let is_absent = self.kind(Path::new(log)).is_err();
+        let state = self.state();
+        let is_failing =
+            |(fault, during): &(_, Range<_>)| !matches!(fault, DiskFault::Reads) && during.contains(&now);
+        state.read_only || state.full && is_absent || state.fault.as_ref().is_some_and(is_failing)
+    }
+
     /// While the disk is full, whatever needs an inode or makes a file longer fails.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
