@@ -52,11 +52,15 @@ fn one_that_loads_no_fallback_is_stopped_and_later_given_one() {
 
 #[test]
 fn a_version_that_it_loaded_and_had_not_yet_confirmed_is_stopped_too() {
+    // Lost frames can put the load off, so a first run finds when it comes.
+    let is_slow = detector("60s", "confirms-late");
+    let history = play(&[&is_slow, STAGE_THIRD]).history;
+    let loaded_s = history.iter().find(|line| line.event == Happening::WillConfirmLate).unwrap().t as u32;
     let outcome = play(&[
-        &detector("60s", "confirms-late"),
+        &is_slow,
         STAGE_THIRD,
-        &detector("69s", "refuses"),
-        "at = '70s', do = 'rollback', version = 3",
+        &detector(&format!("{}s", loaded_s + 7), "refuses"),
+        &format!("at = '{}s', do = 'rollback', version = 3", loaded_s + 8),
         &detector("5m", "none"),
     ]);
     assert_eq!(loads(&outcome), [3, 0, 1, 2]);
