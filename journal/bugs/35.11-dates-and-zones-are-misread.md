@@ -13,3 +13,5 @@
 **Tests.** `brackets_without_end_do_not_overflow_the_stack`, `a_period_that_ends_on_a_date_includes_that_day`, `every_spelling_with_one_meaning_is_read` and `a_spelling_with_two_meanings_is_refused`.
 
 **Cost.** One more library.
+
+An independent check of the fix found that the library adds a zone's name to its offset, so `14:05 CET +0100` was read an hour early. Such a time is now refused.

@@ -63,6 +63,8 @@ impl Station {
     pub fn downloading() -> Contents {
         let (release, record) = MOVING.clone();
         Contents {
+            preloaded: Default::default(),
+            unproven: Default::default(),
             is_the_daemons_own: false,
             runs_from_memory: false,
             stop_owed_for: Default::default(),

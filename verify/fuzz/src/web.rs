@@ -18,7 +18,7 @@ static SITE: LazyLock<(Router, String)> = LazyLock::new(|| {
     snapshots.refresh();
     // Until shore has read its tokens, every order waits for them.
     let access = Access::default();
-    access.update(&Default::default(), true);
+    access.update(&Default::default(), true, None, Vec::new());
     (snapshots.plain_routes(Some(token), &access), token.to_string())
 });
 

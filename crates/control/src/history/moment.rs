@@ -102,7 +102,13 @@ fn has_two_meanings(text: &str) -> bool {
     };
     let is_unclear_zone =
         |word: &str| AMBIGUOUS_ZONES.contains(&word) || word.len() == 1 && !["z", "t"].contains(&word);
+    // It adds the two in `CET +0100`. What stands in brackets is only a comment.
+    let zone = text.split_once(':').map_or("", |it| it.1).split(['(', '[']).next().unwrap_or_default();
+    let is_a_zone = |word: &str| !["", "am", "pm", "utc", "gmt"].contains(&word);
+    let has_two_zones =
+        zone.contains(['+', '-']) && zone.split(|it: char| !it.is_alphabetic()).any(is_a_zone);
     !has_a_whole_year
+        || has_two_zones
         || text.split([' ', 't']).any(is_unclear_date)
         || text.split(|it: char| !it.is_alphabetic()).any(is_unclear_zone)
         || text.ends_with(" t")
@@ -183,6 +189,7 @@ mod tests {
             "10 March 14:05Z",
             "14:05Z",
             "26 Mar 10",
+            "2026-03-10 14:05:00 CET +0100",
             "yesterday",
             "2026",
         ];
