@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 813, 619 are fixed, 86 are partly fixed, 69 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 813, 620 are fixed, 86 are partly fixed, 68 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -816,7 +816,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers | fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
 | 40. Found since 0.4.0 | A notification names only ten boats | fixed | [40.22](40.22-a-notification-names-only-ten-boats.md) |
 | 40. Found since 0.4.0 | The detector that a failed config started runs on with a rolled-back model | open | [40.30](40.30-a-failed-configs-detector-runs-on.md) |
-| 40. Found since 0.4.0 | A hold that is heard in a look back sends a boat back to the config that made it deaf | open | [40.31](40.31-a-hold-in-a-look-back.md) |
+| 40. Found since 0.4.0 | A hold that is heard in a look back sends a boat back to the config that made it deaf | fixed | [40.31](40.31-a-hold-in-a-look-back.md) |
 | 40. Found since 0.4.0 | A boat that was away gives up on a config before the program that it needs has arrived | open | [40.32](40.32-a-config-fails-before-its-program-arrives.md) |
 | 40. Found since 0.4.0 | A whole export cannot be built on an island, and `export` does not say so | open | [40.33](40.33-an-export-that-leads-from-no-model.md) |
 | 40. Found since 0.4.0 | A backup silently lacks the program of `notify.command` | open | [40.34](40.34-a-backup-lacks-the-program-that-notifies.md) |
