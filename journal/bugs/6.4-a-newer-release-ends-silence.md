@@ -15,4 +15,4 @@ only once the witness knows the stage that included the boat.
 
 **What was left.** If the newer release staged the same boats, the evidence still ended, because a report cannot say since which
 release a mate is silent. Neighbours now [say which version it had](../820-staged-is-not-loaded.md), and `nor_does_one_on_the_same_boats`
-is a plain test. Silence with no witnesses still recalls nothing.
+is a plain test. Neighbours on 0.4.0 cannot, so `even_among_neighbours_on_0_4_0` has the old story, and is expected to fail. Silence with no witnesses still recalls nothing.

@@ -44,6 +44,7 @@ pub struct Case<'a> {
     /// Those of the last finding on the release.
     pub shortfalls: &'a [Shortfall],
     pub preludes: &'a [Prelude],
+    pub waited_until: Clock,
 }
 
 /// One boat, as its latest report shows it.

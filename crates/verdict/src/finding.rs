@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Prelude, Shortfall, Widening};
+use crate::{Clock, Prelude, Shortfall, Widening};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Finding {
@@ -18,6 +18,8 @@ pub struct Finding {
     /// For the next [`Case`](crate::Case) of this release.
     pub shortfalls: Vec<Shortfall>,
     pub preludes: Vec<Prelude>,
+    /// When a staged boat was last seen to wait, or to be on hold. One whose wait has just ended is not late.
+    pub waited_until: Clock,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Clock, Evidence, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
@@ -107,7 +107,9 @@ fn judge_like_with_like(case: &Case, for_preludes: &[BoatId]) -> Finding {
         _ => judge.alert(&verdict),
     };
     let wanted = wanted(&scene, for_preludes, &charge.suspects, &needed);
-    Finding { verdict, alert, wanted, tally, is_well, shortfalls, preludes: Vec::new() }
+    let waited_until =
+        if standings.waiting.len() + standings.on_hold > 0 { case.now } else { case.waited_until };
+    Finding { verdict, alert, wanted, tally, is_well, shortfalls, preludes: Vec::new(), waited_until }
 }
 
 impl Finding {
@@ -120,6 +122,7 @@ impl Finding {
             is_well: false,
             shortfalls: Vec::new(),
             preludes: Vec::new(),
+            waited_until: Clock::default(),
         }
     }
 }
@@ -390,9 +393,16 @@ impl<'a> Judge<'a, '_> {
             return 0;
         }
         let since_signed_s = self.since_signed_s();
-        let Case { now, paused_until, .. } = *self.scene.case;
+        let Case { now, paused_until, waited_until, .. } = *self.scene.case;
+        let has_waited = |heard: &Measurements| {
+            waited_until > paused_until
+                && self.scene.stages.iter().any(|it| heard.was_put_off(it.plan.signed_at))
+        };
         let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
             Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
+            Some(heard) if boat.runs == Runs::Older && has_waited(heard) => {
+                now.since(waited_until).min(since_signed_s).saturating_sub(AWAY_AFTER_S)
+            }
             _ if boat.runs == Runs::Older && paused_until > self.scene.plan.signed_at => {
                 now.since(paused_until).min(since_signed_s).saturating_sub(AWAY_AFTER_S)
             }

@@ -68,8 +68,10 @@ impl<'a> Scene<'a> {
         let is_named = this > newer;
         match boat.runs {
             Runs::This => is_named || !self.may_have_moved_on(boat),
-            _ if self.last_words(boat).next().is_some() => is_named && this >= older,
-            // Its neighbours cannot say, so it may have been loading the release unless it had said what kept it from that.
+            _ if older + this + newer > 0 => is_named && this >= older,
+            // Its neighbours heard nothing of a try, and it never said that it knew of its stage.
+            _ if self.last_words(boat).next().is_some() && !self.knew_its_stage(boat) => false,
+            // It or its neighbours run 0.4.0. It may have been loading the release, unless it had said what kept it from that.
             Runs::Older => !self.was_kept(boat) && !self.may_have_moved_on(boat),
             _ => false,
         }
@@ -103,6 +105,12 @@ impl<'a> Scene<'a> {
         let current =
             self.last_words(boat).filter(|word| last_report.since(word.heard_at) <= CLOCKS_DIFFER_S);
         current.filter(|word| word.version.is_some_and(|it| it.cmp(&self.case.version) == ordering)).count()
+    }
+
+    fn knew_its_stage(&self, boat: &Boat) -> bool {
+        self.staging(boat.id)
+            .zip(boat.measurements)
+            .is_some_and(|(stage, heard)| heard.follows(stage.plan.signed_at))
     }
 
     /// Whether the boat was last heard while its switch was put off, or while deliveries were paused.

@@ -41,6 +41,7 @@ pub struct Trial {
     healthy_at: Option<i32>,
     shortfalls: Vec<Shortfall>,
     pub preludes: Vec<Prelude>,
+    waited_until: Clock,
 }
 
 impl<'a> Shore<'a> {
@@ -124,6 +125,7 @@ impl<'a> Shore<'a> {
                 && 2 * heard.count() > staged().count(),
             shortfalls: &trial.shortfalls,
             preludes: &trial.preludes,
+            waited_until: trial.waited_until,
         })
     }
 
@@ -133,6 +135,7 @@ impl<'a> Shore<'a> {
         let gate_s = self.world.story.nth(release).orders.gate_s.unwrap_or(0);
         let trial = &mut self.trials[release];
         (trial.shortfalls, trial.preludes) = (finding.shortfalls, finding.preludes);
+        trial.waited_until = finding.waited_until;
         match finding.verdict {
             Verdict::Promote => {
                 let healthy_at = *trial.healthy_at.get_or_insert(now);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, BoatMap, Time};
 use driftnet_release::{
-    Health, Release, ReleaseId, Stage, SteppedBack, Version,
+    BitSet, Health, Part, Release, ReleaseId, Stage, SteppedBack, Version,
     verdict::{self, Logbook, StepBack},
 };
 use driftnet_store::Contents;
@@ -86,6 +86,9 @@ impl Monitor {
         if has_crashed {
             for release in installed.targets(ledger, cx.id) {
                 monitor.logbook.note_tries(release.version.0.into(), installed.times_tried(release));
+            }
+            if let Some(release) = was_building(cx.id, ledger, contents, installed) {
+                monitor.logbook.note_trying(now, Some(release.version.0.into()));
             }
             monitor.logbook.note_crash(now);
         }
@@ -311,6 +314,20 @@ impl Monitor {
     pub fn is_saving(&self) -> bool {
         self.saver.is_writing()
     }
+}
+
+/// The staged version that the last run had all that it needed to build, and did not finish. A build can take more memory than
+/// the boat has, and that is no fault of the version that it runs.
+fn was_building<'a>(
+    boat: BoatId,
+    ledger: &'a Ledger,
+    contents: &Contents,
+    installed: &Installed,
+) -> Option<&'a Release> {
+    let next = installed.targets(ledger, boat).next().filter(|it| !installed.has(it))?;
+    let is_whole = |held: &BitSet| held.len() == usize::from(next.layout(Part::Delta).chunks());
+    let has_delta = contents.deltas.iter().any(|(release, held)| release == next && is_whole(held));
+    (has_delta && ledger.base_of(next).is_some_and(|base| installed.has(base))).then_some(next)
 }
 
 /// Changes whenever [`Staged::followed`] does, and is much quicker to work out.

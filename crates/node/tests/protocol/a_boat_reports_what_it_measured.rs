@@ -414,3 +414,18 @@ fn a_crash_while_a_hold_keeps_the_boat_from_a_version_is_not_that_versions() {
     let crashes = boat.report().health.measurements.crashes_since(SIGNED_AT);
     assert_eq!((boat.running(), crashes), (Some(2), Some(0)));
 }
+
+#[test]
+fn a_crash_as_the_boat_builds_a_staged_version_is_that_versions() {
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.stage(|_| {});
+    let all_but_builds = Vec::from_iter(Lane::ALL.into_iter().filter(|&lane| lane != Lane::Builds));
+    for _ in 0..3 {
+        boat.bench.work(&all_but_builds);
+        boat.bench.wait(1.0);
+    }
+    assert!(!boat.bench.node.has_built(&boat.second.release));
+    boat = boat.crash();
+    boat.pass(100);
+    assert_eq!(boat.report().health.measurements.crashes_since(SIGNED_AT), Some(1));
+}

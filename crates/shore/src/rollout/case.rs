@@ -93,6 +93,7 @@ impl Judging {
             has_passed: prospect.has_passed && !is_awaited && hears_most_of(track, &stages, &boats),
             shortfalls: self.shortfalls(track, release),
             preludes: self.last_answer(track, release).map_or(&[], |it| &it.preludes),
+            waited_until: self.last_answer(track, release).map_or(Clock::default(), |it| it.waited_until),
         });
         let cause = cause_of_missing_metric(track, &answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);

@@ -1,4 +1,4 @@
-//! Which version a crash counts against: the one that the boat was checking, loading or running.
+//! Which version a crash counts against: the one that the boat was building, checking, loading or running.
 //!
 //! The baseline of a release that has staged the boat counts no crash until the boat tries that release. Every other baseline
 //! counts them all, since the boat is a control there, or runs that version.

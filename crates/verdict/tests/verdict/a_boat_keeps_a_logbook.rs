@@ -123,7 +123,7 @@ proptest! {
         if let Some(forged) = postcard::from_bytes::<Measurements>(&bytes).ok().filter(|it| it.check().is_ok()) {
             let boat = |it: &crate::fleet::Member| Boat { id: it.id, runs: it.runs, measurements: Some(&forged) };
             let boats: Vec<_> = fleet.boats.iter().map(boat).collect();
-            let case = Case { now: forged.until, listening_since: Clock(0), in_transit_until: Clock(0), paused_until: Clock(0), stages: &fleet.views(), boats: &boats, next_size: None, has_passed: false, shortfalls: &[], preludes: &[], newer: &[], newer_rolled_back: &[], version: 2, staying: &[], last_words: &[], held_before: &[], positions: &[], is_gated: false };
+            let case = Case { now: forged.until, listening_since: Clock(0), in_transit_until: Clock(0), paused_until: Clock(0), stages: &fleet.views(), boats: &boats, next_size: None, has_passed: false, shortfalls: &[], preludes: &[], waited_until: Clock(0), newer: &[], newer_rolled_back: &[], version: 2, staying: &[], last_words: &[], held_before: &[], positions: &[], is_gated: false };
             if let Verdict::Recall(evidence) | Verdict::Wait(Reason::Doubt(evidence)) = judge(&case).verdict {
                 prop_assert!(evidence.staged.before.is_finite() && evidence.staged.now.is_finite());
             }

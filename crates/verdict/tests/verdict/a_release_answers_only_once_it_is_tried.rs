@@ -193,3 +193,32 @@ fn a_report_names_seven_lost_boats_and_first_those_that_had_the_release() {
         assert_eq!((words.len(), words[0].boat, words[0].version), (MOST_LOST, canary, Some(2)));
     }
 }
+
+#[test]
+fn canaries_on_0_4_0_that_die_beside_newer_boats_recall_the_release() {
+    let mut voyage = Voyage::new(12);
+    (voyage.has_last_words, voyage.mute) = (true, CANARIES.to_vec());
+    voyage.pin(2, CANARIES);
+    voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+    voyage.sail(10, well);
+    CANARIES.iter().for_each(|&boat| voyage.die_loading(boat, 2));
+    assert!(voyage.recalls(2, 150, well));
+}
+
+#[test]
+fn a_stage_is_not_late_while_its_boats_load_after_a_long_wait() {
+    for kept in KEPT {
+        let mut voyage = staged(16, CANARIES, kept, true);
+        voyage.sail(2400, well);
+        voyage.waited_until = voyage.finding(2).waited_until;
+        voyage.next_size = Some(16);
+        keep(&mut voyage, CANARIES, None);
+        voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+        voyage.sail(20, well);
+        let Finding { verdict, alert, .. } = voyage.finding(2);
+        assert_eq!((verdict, alert), (Verdict::Wait(Reason::Soaking), None), "{kept:?}");
+        // A load that never ends is late after all.
+        voyage.sail(2400, well);
+        assert!(matches!(voyage.verdict(2), Verdict::TossAgain(_)), "{kept:?}");
+    }
+}

@@ -135,6 +135,18 @@ fn nor_does_one_on_the_same_boats() {
     assert!(voyage.recalls(2, 600, well) && !voyage.is_sick(3), "the silence was forgotten");
 }
 
+/// What is left of journal/bugs/6.4. Their reports name the boats that have gone silent, but not since which release.
+#[test]
+#[should_panic(expected = "the silence was forgotten")]
+fn even_among_neighbours_on_0_4_0() {
+    let mut voyage = Voyage::new(16);
+    voyage.pin(2, CANARIES);
+    cut_off_the_canaries(&mut voyage);
+    voyage.sail(90, well);
+    voyage.pin(3, CANARIES);
+    assert!(voyage.recalls(2, 600, well), "the silence was forgotten");
+}
+
 #[test]
 fn weather_around_a_rollback_does_not_recall_the_fallback() {
     for (soak_s, at_the_rollback) in [(600, 0.85), (300, WELL)] {

@@ -189,6 +189,7 @@ impl Fleet {
             has_passed: self.has_passed,
             shortfalls: &self.shortfalls.take(),
             preludes: &self.preludes.take(),
+            waited_until: Clock::default(),
         });
         self.shortfalls.replace(finding.shortfalls.clone());
         self.preludes.replace(finding.preludes.clone());

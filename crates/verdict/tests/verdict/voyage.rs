@@ -21,6 +21,10 @@ pub struct Voyage {
     pub has_last_words: bool,
     /// The size of the stage that would follow, without which shore draws no more boats.
     pub next_size: Option<usize>,
+    /// That of the last finding, for a test that hands it back.
+    pub waited_until: Clock,
+    /// The boats that run 0.4.0, and so do not say what they have in hand.
+    pub mute: Vec<u16>,
     stages: BTreeMap<u64, Vec<(Option<BitSet>, Plan)>>,
     rolled_back: BTreeSet<u64>,
 }
@@ -69,6 +73,8 @@ impl Voyage {
             passed,
             has_last_words: false,
             next_size: None,
+            waited_until: Clock::default(),
+            mute: Vec::new(),
             stages,
             rolled_back,
         };
@@ -213,6 +219,7 @@ impl Voyage {
             has_passed: self.passed.contains(&version),
             shortfalls: &[],
             preludes: &[],
+            waited_until: self.waited_until,
         };
         judge(&case)
     }
@@ -220,6 +227,7 @@ impl Voyage {
     fn tell_the_neighbours(&mut self) {
         let now = time(self.now);
         let heard = self.boats.iter().filter(|boat| boat.away_since.is_none() && self.has_last_words);
+        let heard = heard.filter(|boat| !self.mute.contains(&boat.id.0));
         for (id, version) in
             Vec::from_iter(heard.filter_map(|boat| Some((boat.id, boat.logbook.in_hand(now)?))))
         {
