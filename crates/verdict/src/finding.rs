@@ -142,7 +142,7 @@ pub struct Tally {
     pub soaked: usize,
     /// Staged boats that have fallen since they switched, or that reject the release.
     pub fallen: Vec<BoatId>,
-    /// Those of them whose fall is that their neighbours have lost them.
+    /// Staged boats that their neighbours have lost. Those that the release answers for are among the `fallen`.
     pub lost: Vec<BoatId>,
     /// Staged boats that have neither soaked nor fallen.
     pub awaited: Vec<BoatId>,

@@ -476,11 +476,15 @@ impl<'a> Judge<'a, '_> {
             return Some(Alert::Fallen(fallen));
         }
         // Each of these has been asked for a report, and has had the time to answer.
+        let has_stayed_away =
+            |boat: &&&Boat| !is_over && self.scene.unheard_s(boat) >= LOST_AFTER_S + ASK_AFTER_S;
         let strayed =
-            self.standings.strayed.iter().filter(|it| self.scene.unheard_s(it) >= LOST_AFTER_S + ASK_AFTER_S);
-        let strayed = Vec::from_iter(strayed.map(|boat| boat.id));
-        if strayed.len() >= enough && !is_over {
+            Vec::from_iter(self.standings.strayed.iter().filter(has_stayed_away).map(|boat| boat.id));
+        if strayed.len() >= enough {
             return Some(Alert::Strayed(strayed));
+        }
+        if fallen.len() + strayed.len() >= enough && !self.standings.others_show_weather() {
+            return Some(Alert::Fallen([fallen, strayed].concat()));
         }
         // A shore that hears nobody has a fault of its own, and blames no release for that.
         let (away, heard): (Vec<&Boat>, Vec<_>) =

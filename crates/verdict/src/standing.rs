@@ -118,7 +118,7 @@ impl<'a> Standings<'a> {
             awaited: ids(|it| !it.is_shown_fallen() && !it.has_soaked)
                 .chain(self.unknown.iter().map(|boat| boat.id))
                 .collect(),
-            lost: ids(|it| it.is_silent()).collect(),
+            lost: ids(|it| it.is_silent()).chain(self.strayed.iter().map(|boat| boat.id)).collect(),
             waiting: self.waiting.len(),
             others: self.others.len(),
             others_fallen: others_fallen.map(|boat| boat.id).collect(),

@@ -173,12 +173,11 @@ fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) 
 impl Evidence {
     fn new(tally: &Tally, [staged, others]: [Group; 2]) -> Self {
         let named = |boats: &[BoatId]| boats.iter().copied().take(MOST_NAMED).collect();
-        let out_of_contact = count_lost(&tally.fallen, tally);
         Self {
-            out_of_contact,
+            out_of_contact: tally.lost.len(),
             included: tally.staged,
             outside: tally.others,
-            staged: Group { unhealthy: tally.fallen.len() - out_of_contact, ..staged },
+            staged: Group { unhealthy: tally.fallen.len() - count_lost(&tally.fallen, tally), ..staged },
             others: Group { unhealthy: tally.others_fallen.len(), ..others },
             soaked: tally.soaked,
             waiting: tally.waiting,

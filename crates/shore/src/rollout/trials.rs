@@ -109,7 +109,7 @@ impl Judging {
         tallies.flat_map(|tally| tally.fallen.iter().chain(&tally.others_fallen)).copied().collect()
     }
 
-    /// The staged boats whose silence counts against a version.
+    /// The staged boats that their neighbours have lost.
     pub fn lost(&self) -> BTreeSet<BoatId> {
         self.trials.iter().flat_map(|trial| &trial.answer.tally.lost).copied().collect()
     }
