@@ -15,3 +15,6 @@
 `a_version_that_a_boat_only_reported_lists_the_gap_in_which_it_did` demanded the gap alone. That left out the load after it, during which the detector may still have had the version. It now demands exactly those two.
 
 **Cost.** Each staged boat has a row for the time since it was last heard.
+
+An independent check of the fix found that each of several shores then always warned that it reached no majority, since the question did not wait
+for a read of the shared log. It now waits as `status` does. The project has no test of that.

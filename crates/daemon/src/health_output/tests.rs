@@ -331,6 +331,13 @@ fn a_name_that_a_number_follows_still_names_a_subject() {
     }
 }
 
+/// These lines have the form of a score and then a camera's section, which must be refused.
+#[test]
+#[should_panic(expected = "taken for a title")]
+fn a_plain_score_is_read_after_a_log_that_ends_in_a_setting() {
+    assert_eq!(score("warm-up score=0\ndevice=cuda\nscore=0.93"), Some(0.93), "taken for a title");
+}
+
 /// Bug 32.1. These lines have the form of a log's `found=3` and `found=4`, which must be read.
 #[test]
 #[should_panic(expected = "one lens hides the other")]

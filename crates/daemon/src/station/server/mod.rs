@@ -222,7 +222,8 @@ impl Server {
             Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
             Request::History(question) => {
                 let Reply::Status { fleet: Some(fleet), .. } = ask(VerifiedRequest::Status {
-                    patience: Patience::None,
+                    // Which boats a version's stages include is in the shared log, so that is read first.
+                    patience: question.version().map_or(Patience::None, |_| Patience::Brief),
                     is_poll: matches!(call.who, Who::Token(_)),
                 })?
                 else {
