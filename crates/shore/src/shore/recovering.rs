@@ -1,4 +1,4 @@
-//! What shore does on finding that it may know less than it once did. [`recovery`](crate::recovery) has the rules.
+//! What shore does on finding that it may know less than it once did. [`recovery`] has the rules.
 
 use driftnet_node::Ticket;
 use driftnet_release::{TrackName, Version};
@@ -9,6 +9,7 @@ use crate::{
     log::{AuditAction, Author, Proposal},
     orders::Refusal,
     recovery::{self, Bookmark},
+    rollout,
 };
 
 impl Shore {
@@ -102,7 +103,8 @@ impl Shore {
 
     /// Makes one entry at a time, since the pause must be in the log before the rollout begins.
     fn replace_lost_plan(&mut self, track: TrackName) -> bool {
-        let next = self.recovery.replace_lost_plan(self.facts(track));
+        let next =
+            self.recovery.replace_lost_plan(self.facts(track), |it| rollout::settings(self.facts(track), it));
         next.map(|(version, action)| self.enter_recovered(track, version, action)).is_some()
     }
 
