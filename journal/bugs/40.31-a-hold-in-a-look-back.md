@@ -9,8 +9,16 @@ back is four hours later.
 answers. The hold takes the look back's version for the held one, so no trial is asked for. By reading, anything else that
 keeps the boat from asking does the same, such as the loss of the track's label.
 
-**What could fix it.** A daemon that is still looking back after half of its time, with no trial pending, could ask shore
-for an answer, and on getting one tell the launcher to forget the slots that are left out. The packaged launchers know
-that message already, and a look back that asks for a trial would be unchanged. This has not been tried.
+**Fix.** A daemon that is still looking back after half of its time, with no trial pending, asks shore for an answer. On
+getting one, it tells the launcher to forget the slots that are left out, whatever has kept it from a trial. They pass
+their trials again once the hold ends.
 
-**Test.** `a_hold_in_a_look_back_sends_a_boat_back_to_its_deaf_config` in `verify/open-bugs`, which is expected to fail.
+**What else was considered.** A new message by which the daemon tells the launcher of shore's answer would be plainer, but
+the launcher is in the package, and no release at sea replaces it. Asking from the start would change every look back, and
+the usual one asks for its trial within seconds.
+
+**Test.** `and_stays_back_if_a_hold_then_keeps_it_from_another_trial`.
+
+**Cost.** A boat that was only out of range, and hears a hold in the two minutes of a look back, stays on its older
+program or config until the hold ends. A boat that loses contact again before shore's answer still returns to the slots
+that it left out.

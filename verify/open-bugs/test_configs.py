@@ -1,4 +1,4 @@
-"""A release of the boats' config goes wrong beside a hold, a rollback or a release of the program."""
+"""A release of the boats' config goes wrong beside a rollback, or a release of the program."""
 
 import platform
 import time
@@ -6,9 +6,9 @@ from pathlib import Path
 
 from harness.commands import must, office, publish, stage_for_all
 from harness.daemons import launch, start
-from harness.fleets import config, configure, fleet
+from harness.fleets import config, fleet
 from harness.models import model, noise
-from harness.network import out_of_range, ports
+from harness.network import out_of_range
 from harness.outcome import demand, slow, until
 from harness.setting import CONTROL, FLEET, PROGRAM, TOP
 from harness.status import log, status
@@ -57,28 +57,6 @@ def release_model() -> None:
     publish(model("v2"), "--yes")
     stage_for_all(2)
     assert until(lambda: loaded() == "2", 120), "auk did not load model 2"
-
-
-@slow
-def test_a_hold_in_a_look_back_sends_a_boat_back_to_its_deaf_config() -> None:
-    """A boat that reaches shore in a look back, and confirms a hold there, must stay in contact.
-
-    The control has no hold."""
-    fleet("auk", aboard=SERVICE + "[upgrade]\nlook_back_after = '1m'\n", started=False)
-    configure("shore", ["auk", "new-path"])
-    set_sail(CONFIG)
-    release_model()
-    release_config(f"[radio]\nbind = '127.0.0.1:{ports['new-path']}'\n")
-    assert until(lambda: runs(CONFIG) == 2, 150), "auk did not keep the config"
-    out_of_range("new-path")
-    if not CONTROL:
-        must("hold", "20d", "auk", "--timeout", "2s")
-    assert until(lambda: runs(CONFIG) == 1, 200), "auk did not look back"
-    # A look back lasts two minutes.
-    time.sleep(128)
-    must("rollback", 2)
-    until(lambda: loaded() == "1", 40)
-    demand(loaded() == "1", f"auk has model {loaded()} after its rollback, and config {runs(CONFIG)}")
 
 
 @slow

@@ -256,6 +256,7 @@ impl Upgrader {
         node.bar_moves_forward(model_tracks(node).filter(|_| is_in_doubt).collect());
         self.due_return(now, node).into_iter().for_each(|slot| self.return_to(now, node, slot));
         self.review_silence(now, node);
+        self.review_look_back(now, node);
         // The program goes before the config, which may have keys that only the new program knows.
         for (kind, call) in std::mem::take(&mut self.calls) {
             match self.advance(now, node, &call) {
@@ -267,6 +268,26 @@ impl Upgrader {
 
     pub fn is_looking_back(&self) -> bool {
         self.launcher.as_ref().is_some_and(|launcher| launcher.briefing.launch.look_back.is_some())
+    }
+
+    /// Once shore has answered a look back, the slots that it left out must pass their trials again. A request for a trial
+    /// sees to that. If a hold or anything else has kept this run from making one for half of its time, it drops them itself.
+    fn review_look_back(&mut self, now: Time, node: &mut Node) {
+        let Some(Launcher { briefing, .. }) = self.launcher.as_ref().filter(|_| !self.is_ending) else {
+            return;
+        };
+        let Some(look_back) = &briefing.launch.look_back else { return };
+        let left_out =
+            Vec::from_iter(look_back.without.iter().filter(|it| briefing.slots.kept.contains(it)).cloned());
+        let is_late = now >= Time(0) + Duration::from_secs(look_back.limit_s.into()) / 2;
+        let asking = left_out.iter().find(|slot| is_late && !self.calls.contains_key(&slot.kind));
+        let Some(track) = asking.map(|slot| track_of(slot.kind)) else { return };
+        node.ask_shore(track, node.hops_to_shore().is_some());
+        if node.has_answer(track) {
+            node.ask_shore(track, false);
+            left_out.iter().for_each(|slot| self.forget(now, node, slot));
+            self.copy_slots(node);
+        }
     }
 
     fn review_silence(&mut self, now: Time, node: &mut Node) {

@@ -286,6 +286,22 @@ fn from_a_program_that_goes_deaf_only_after_it_was_kept() {
 }
 
 #[test]
+fn and_stays_back_if_a_hold_then_keeps_it_from_another_trial() {
+    let harbour = Harbour::looking_back(|harbour| {
+        fs::write(harbour.path("auk/deaf"), "").unwrap();
+        harbour.at_shore("hold 20d auk --timeout 0s");
+    });
+    fs::remove_file(harbour.path("auk/ready")).unwrap();
+    let starts = harbour.events("auk", "started").len();
+    harbour.wait_out(Duration::from_secs(120), "the look back is over", || {
+        harbour.events("auk", "started").len() > starts
+    });
+    assert!(!harbour.path("auk/ready").exists(), "the deaf program has started again");
+    harbour.at_shore("hold 0s auk --wait --timeout 2m");
+    harbour.wait_for_shore_to_say(PROGRAM, "auk", "no way to shore");
+}
+
+#[test]
 fn but_not_for_long_if_it_is_only_out_of_range() {
     let harbour = Harbour::looking_back(|harbour| _ = harbour.stop("shore", Signal::TERM));
     std::thread::sleep(Duration::from_secs(90));
