@@ -28,4 +28,12 @@ Each test whose demand was reversed had truly demanded a bug. Three changes are 
 | The planted bug `let-an-aborted-command-run-on` | It follows a renamed call. | It plants the same fault. Every planted bug still matches its source in exactly one place. |
 | CI's phases | Builds, real daemons and simulations run in turn, and `CI=true` is set. | Every step still runs, with no retry and no longer limit. A test that lacks root or Chromium now fails, which is stricter. |
 
-The three have since been mended as this page asks. CI has the steps `older_commands` and `older_manual`.
+## The later changes
+
+A further reader found that the three have been mended as this page asks, and checked what had changed since.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `a_version_that_it_loaded_and_had_not_yet_confirmed_is_stopped_too` | Its faults are counted from the load. | The old test was wrong, since it assumed a load within 8 s in spite of loss. The assertion is the same, and the rollback still falls before the load is confirmed. |
+| The test of a preload that cannot be built | It demands the exit code 8, and not 1. | The old code was wrong, since 1 promises that nothing has changed. It is as strict. |
+| `a_boat_that_loses_its_data_folder_returns_to_the_paused_version_that_it_ran` | This new test failed in its first run, and was given a shorter soak. | That was weaker, and the old times are back. The test had demanded that every boat end on a version that was paused before nine of them had their turn. It now follows a boat that had switched. |

@@ -154,17 +154,20 @@ fn a_boat_that_was_away_hears_the_pause_of_a_version_that_is_no_longer_the_newes
 
 #[test]
 fn a_boat_that_loses_its_data_folder_returns_to_the_paused_version_that_it_ran() {
-    let events = [
+    let paused = [
         at(0, "publish", "version = 2\ndelta = '1MB'"),
         at(
             100,
             "rollout",
-            "version = 2\nstages = [100]\nsoak = '20m'\nhold_back = { percent = 0, for = '1h' }",
+            "version = 2\nstages = [100]\nsoak = '1h'\nhold_back = { percent = 0, for = '1h' }",
         ),
-        at(1500, "pause-rollout", "version = 2"),
-        at(1600, "wipe", "boats = 'boat12'\nplace = 'data'"),
+        at(1200, "pause-rollout", "version = 2"),
     ];
-    let run = play(RADIOS[0], &events, "running = 2");
-    let loads = run.times(Some("boat12"), |it| matches!(it, Happening::Running { version: 2, .. }));
-    assert!(loads[0] < 1500.0 && loads[loads.len() - 1] > 1600.0, "{loads:?}");
+    let is_a_load = |it: &Happening| matches!(it, Happening::Running { version: 2, .. });
+    // Only some boats have had their turn by then, so a first run finds one.
+    let history = play(RADIOS[0], &paused, "").history;
+    let boat = &history.iter().find(|line| is_a_load(&line.event)).unwrap().boat;
+    let wipe = at(1300, "wipe", &format!("boats = '{boat}'\nplace = 'data'"));
+    let loads = play(RADIOS[0], &[&paused[..], &[wipe]].concat(), "").times(Some(boat), is_a_load);
+    assert!(loads[0] < 1200.0 && loads[loads.len() - 1] > 1300.0, "{loads:?}");
 }
