@@ -37,7 +37,7 @@ pub const SECOND_PLACE: Duration = Duration::from_millis(500);
 /// has to start.
 const OPENING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a shore that has lost its data folder waits for its second place.
-const LAST_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const LAST_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a start waits for a kept config to be copied back into a data folder that has lost it.
 pub const RESTORE_TIMEOUT: Duration = Duration::from_secs(1);
 

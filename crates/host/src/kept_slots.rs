@@ -115,6 +115,10 @@ fn update(Config { data, second, .. }: &Config, charter: &[u8], kept: &[KeptSlot
             open_intact(&own, release)?;
             replace_with_copy(&copy, &own)?;
         }
+        // With only its manifest left, a rotation has voided its stage, which still shows that the boat may keep it.
+        if records.len() == 1 && copy.with_extension(RECORDS).try_exists()? {
+            return Ok(());
+        }
         let (file, records) = (copy.with_extension(RECORDS), postcard::to_stdvec(records)?);
         if fs::read(&file).is_ok_and(|it| it == records) { Ok(()) } else { files::replace(&file, &records) }
     };

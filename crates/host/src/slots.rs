@@ -13,7 +13,7 @@ use crate::{
     data,
     identity::Nameplate,
     kept_slots::{self, open_intact},
-    own_tracks,
+    own_tracks, timed,
 };
 
 /// Returns the file that this boat needs from the release, in whichever place has it intact.
@@ -31,7 +31,14 @@ pub fn verify(config: &Config, name: &str) -> Result<PathBuf> {
     let boat = Nameplate::aboard(&config.identity, &contents.trust)?.number;
     // Labels decide what a boat may move to, and not what it keeps.
     let is_staged = ledgers.of(track)?.stages(release).iter().any(|stage| stage.includes(boat));
-    ensure!(is_staged, "no stage of the release includes this boat");
+    // A boat keeps what it runs when a rotation voids the stage. The second place has the stage of each release that it kept.
+    let was_staged = || {
+        let second = config.second.clone();
+        let records = timed::within(data::LAST_COPY_TIMEOUT, move || Ok(kept_slots::records(&second)));
+        let mut voided = records.into_iter().flatten().filter_map(|it| contents.trust.voided(&it));
+        voided.any(|stage| stage.release == release.id() && stage.includes(boat))
+    };
+    ensure!(is_staged || was_staged(), "no stage of the release includes this boat");
 
     let open = |folder: PathBuf| open_intact(&folder, release).map(|files| (folder, files));
     let (folder, files) = open(config.data.join(version_folder(release)))
