@@ -217,7 +217,7 @@ pub(super) fn trouble(alert: &Alert) -> String {
     match alert {
         Alert::Recalled(version) => format!("version {version} was recalled"),
         Alert::StageVoided(version) => format!(
-            "a rotation has voided a stage of version {version}, so boats that lack it will not get it"
+            "a rotation has voided a stage of version {version}, so boats that lack it will not get it, and shore does not judge those that run it"
         ),
         Alert::BytesLost(version) => format!("shore lacks some of version {version}, and no boat runs it"),
         Alert::OlderInDoubt(version) => format!("version {version}, which boats still run, may be sick"),

@@ -123,6 +123,19 @@ fn a_paused_version_gets_its_stage_back_once_it_is_resumed() {
 }
 
 #[test]
+fn or_at_once_if_boats_run_it_so_that_shore_can_still_recall_it() {
+    let mut sea = Sea::rolling_out(gated(&[25.0, 100.0]));
+    sea.sail(6 * MINUTE, well);
+    sea.order(Order::Pause(NEW));
+    let keys = FLEET.trust.keys();
+    let kept = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
+    sea.shore.submit(&Change::Rotate(kept).sign(&FLEET.root, &FLEET.trust).unwrap());
+    sea.sail(MINUTE, well);
+    assert!(sea.percent() == 25.0 && sea.shore.view().rollout.unwrap().paused);
+    check!(sea, sea.recalls(5 * MINUTE, sick(|_| true)));
+}
+
+#[test]
 fn a_waiver_and_a_retry_are_signed_again_for_their_own_boats() {
     let mut shore = shore_with_both_keys();
     stage(&mut shore, 100.0);
