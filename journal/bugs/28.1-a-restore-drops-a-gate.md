@@ -19,3 +19,7 @@ again. Boats on 0.4.0 cannot show that a plan in the backup was changed. That ro
 `through_restores_and_rotations`.
 
 **Cost.** A stage that was given by hand after the backup becomes a rollout too, since nothing tells the two apart.
+
+**The drill of the manual** then failed: it gives the lost plan again with `rollout --stages`, and expects that to run. Such an order
+now ends the pause and the gate that shore had only guessed, and no other. A bare `rollout` keeps the gate.
+`the_operators_own_plan_ends_that_pause_and_no_other` shows it.

@@ -14,3 +14,7 @@ rejected, since the manual's `token revoke` would then fail.
 **Tests.** `a_token_that_the_boats_know_to_be_revoked_cannot_be_confirmed`.
 
 **Cost.** Sixteen bytes for each in the postscript.
+
+**An independent check of the fix** found two gaps. A `token confirm` before the boats' first answer stood, and now begins the restore
+again if the checkpoint names a revocation that the log lacks. And a revocation left the postscript when its entry was archived; each
+postscript now hands those on. `even_before_the_first_answer_or_once_its_revocation_is_archived` has both.

@@ -153,6 +153,25 @@ fn a_stage_whose_plan_is_lost_waits_at_a_gate() {
 }
 
 #[test]
+fn the_operators_own_plan_ends_that_pause_and_no_other() {
+    for is_paused_too in [false, true] {
+        let mut harbour = Harbour::new();
+        let backup = harbour.shore.disk.fork();
+        harbour.order(plan(&[25.0, 100.0], true));
+        harbour.restore(backup);
+        harbour.catch_up();
+        is_paused_too.then(|| harbour.order(Order::Pause(NEW)));
+        let course = Course { stages: Some(vec![25.0, 50.0, 100.0]), ..Course::default() };
+        let named = Some(Box::new(Named { course, ..Named::default() }));
+        harbour.order(Order::Begin(NEW, Plan { named, ..Plan::default() }));
+        harbour.shore.restart();
+        let rollout = harbour.shore.view().rollout.unwrap();
+        assert_eq!((rollout.paused, rollout.plan.gate), (is_paused_too, is_paused_too));
+        assert!(!harbour.alerts(Alert::PlanLost(NEW)));
+    }
+}
+
+#[test]
 fn a_plan_that_the_log_has_and_a_finished_stage_are_left_alone() {
     let finished = Order::Stage(Plan::default().staging(NEW, 100.0));
     for (go_back, lost) in
@@ -210,6 +229,26 @@ fn a_token_that_the_boats_know_to_be_revoked_cannot_be_confirmed() {
         assert!(harbour.shore.order(Order::ConfirmTokens).unwrap().unwrap_err().contains("token revoke ci"));
         harbour.order(Order::RevokeToken("ci".into()));
         assert!(!harbour.alerts(Alert::TokensSuspended));
+    }
+}
+
+#[test]
+fn even_before_the_first_answer_or_once_its_revocation_is_archived() {
+    for is_archived in [false, true] {
+        let mut harbour = Harbour::new();
+        let backup = harbour.shore.disk.fork();
+        harbour.order(Order::RevokeToken("ci".into()));
+        let logs = Order::Logs(Addressees { names: vec!["boat1".into()], ..Addressees::default() });
+        for _ in 0..if is_archived { 1600 } else { 0 } {
+            harbour.shore.order(logs.clone());
+            harbour.shore.pass_a_second();
+        }
+        harbour.order(air(Allowance::Paused));
+        harbour.restore(backup);
+        is_archived.then(|| harbour.catch_up());
+        harbour.shore.order(Order::ConfirmTokens);
+        harbour.catch_up();
+        assert!(harbour.shore.node.tokens().unwrap().values().all(|it| it.is_suspended), "{is_archived}");
     }
 }
 

@@ -114,7 +114,12 @@ impl Recovery {
     /// may have been a rehearsal, long before the orders that the log lacks.
     pub(super) fn has_lifted_a_caution_unheard(&self, cx: &Context) -> bool {
         let is_of_this_run = |it: &Entry| Some(it.position()) > self.last_at_start;
-        let is_too_early = |it: &Entry| !(self.witnesses.are_on_their_way() && is_of_this_run(it));
+        let lacks_a_revocation =
+            cx.node.checkpoint().and_then(|it| it.last_revocation).is_some_and(|it| !cx.log.has(it));
+        let is_too_early = |it: &Entry| {
+            !(self.witnesses.are_on_their_way() && is_of_this_run(it))
+                || lacks_a_revocation && matches!(it.action, AuditAction::TokensConfirmed { .. })
+        };
         cx.stands_alone() && cx.log.since_restore().any(|it| it.lifts_a_caution() && is_too_early(it))
     }
 

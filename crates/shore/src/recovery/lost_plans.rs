@@ -7,11 +7,21 @@ use driftnet_release::{Hash, TrackName, Version};
 use super::{Recovery, postscripts::from_the_lost_time};
 use crate::{
     context::{Conclusion, Context, TrackFacts},
-    log::AuditAction,
+    log::{AuditAction, Entry, State},
     orders::{Plan, Rollout},
 };
 
 impl Recovery {
+    /// An order that names its stages gives the lost plan again, and so has a gate only if it names that too.
+    pub fn drop_guessed_gate(&self, state: &State, entry: &mut Entry) {
+        if let (AuditAction::Began(plan), Some(named)) = (&mut entry.action, &mut entry.basis.named)
+            && state.doubts.paused_for_its_plan == Some(entry.version)
+            && named.course.stages.is_some()
+        {
+            plan.gate = *named.course.gate.get_or_insert(false);
+        }
+    }
+
     /// The version whose plan may be lost, and the next entry that is due for that. The pause comes first, so that no
     /// crash leaves the rollout going. Call only while nothing is being saved.
     pub fn replace_lost_plan(

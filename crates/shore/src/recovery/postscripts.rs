@@ -23,6 +23,14 @@ pub(super) fn postscript_to(cx: &Context, recovery: &Recovery, checkpoint: &Chec
     let listed = latest_first.by_ref().take(Postscript::MOST_REVOCATIONS - lost.len());
     let mut revocations = Vec::from_iter(listed.map(|(mark, token)| Revocation { entry: mark.name, token }));
     revocations.extend(lost);
+    // These have left the log for a file, and an old backup may still have their tokens.
+    let is_archived = |it: &&Revocation| {
+        !cx.log.has_named(it.entry)
+            && cx.state.tokens.valid.values().all(|token| name_of_token(&token.name) != it.token)
+    };
+    let held = cx.node.postscript().into_iter().flat_map(|it| it.revocations.iter().rev());
+    let room = Postscript::MOST_REVOCATIONS - revocations.len();
+    revocations.extend(held.filter(is_archived).take(room));
     revocations.reverse();
     let plans = cx.state.rollouts().map(|(track, rollout)| name_of_plan(track, rollout));
     Postscript {

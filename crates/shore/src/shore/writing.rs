@@ -185,6 +185,7 @@ impl Shore {
         entry.approved = ticket.and_then(|it| self.desk.queue.approved_by(it));
         entry.basis.restores = entry.action.can_undo_a_restore().then(|| cx.state.restores.clone());
         self.recovery.add_basis(cx, &mut entry);
+        self.recovery.drop_guessed_gate(cx.state.track(track), &mut entry);
         if entry.action == AuditAction::CaughtUp {
             entry.basis.runners = cx.node.ledgers().iter().filter_map(|it| reverts::missed(cx, it)).collect();
         }

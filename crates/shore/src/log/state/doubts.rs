@@ -14,6 +14,8 @@ pub(crate) struct Doubts {
     pub planned: Option<Version>,
     /// Shore has made up a plan for this version, and the operator has yet to act on that.
     pub guessed: Option<Version>,
+    /// This version is paused for no other reason than that its plan may be lost.
+    pub paused_for_its_plan: Option<Version>,
     /// Set from a restore until the operator's next order about the air.
     pub air: Option<AirDoubt>,
 }
@@ -31,6 +33,23 @@ impl Doubts {
         *self == Self::default()
     }
 
+    /// Whether the entry is the operator's own plan, which is all that its version's pause was waiting for. Call before `apply`.
+    pub(super) fn ends_pause(&mut self, entry: &Entry) -> bool {
+        use AuditAction::*;
+        let (version, is_recovered) = (entry.version, entry.basis.is_recovered);
+        let is_its = |it: &mut Version| *it == version;
+        match &entry.action {
+            Paused if is_recovered && entry.basis.pause.is_none() => self.paused_for_its_plan = Some(version),
+            Began(_) if !is_recovered => return self.paused_for_its_plan.take_if(is_its).is_some(),
+            // A restore pauses a holdback in any case, since shore would end it by itself.
+            Began(plan) if plan.stages.first() != Some(&100.0) => {}
+            Began(_) | Paused | Resumed => _ = self.paused_for_its_plan.take_if(is_its),
+            Rejoined | Unreadable { .. } => self.paused_for_its_plan = None,
+            _ => {}
+        }
+        false
+    }
+
     /// Takes the entries that bear on one track.
     pub(super) fn apply(&mut self, entry: &Entry) {
         use AuditAction::*;
@@ -38,7 +57,8 @@ impl Doubts {
         match entry.action {
             Restored => {
                 let air = Some(AirDoubt { since_unix_s: entry.unix_s, is_heard: false });
-                *self = Self { rule: true, planned: None, guessed: self.guessed, air };
+                *self =
+                    Self { rule: true, planned: None, guessed: self.guessed, paused_for_its_plan: None, air };
             }
             CaughtUp => {
                 self.rule &= entry.basis.doubts_the_rule;

@@ -222,6 +222,11 @@ impl State {
         self.steering.apply(entry);
         self.own_stages.apply(entry);
         self.own_orders.apply(entry);
+        if self.doubts.ends_pause(entry) {
+            let mut resumed = Entry { action: Resumed, ..entry.clone() };
+            resumed.basis.named = None;
+            self.steering.apply(&resumed);
+        }
         self.doubts.apply(entry);
         // A stage that is only signed again does not show that the fleet has moved on from a recall.
         if entry.basis.own_stage.as_ref().is_none_or(|stage| !stage.is_repeat) {
