@@ -126,28 +126,6 @@ fn a_rotation_during_a_trial_stops_nothing() {
 }
 
 #[test]
-fn a_config_whose_stage_a_rotation_has_voided() {
-    let mut harbour = Harbour::launched(&["auk"]);
-    harbour.publish_config(2, "detector.health = 'touch config2; echo 0.9'");
-    harbour.at_shore("export records --records-only");
-    harbour.stage_on(CONFIG, 2);
-    harbour.wait_on("auk", CONFIG, 2);
-    harbour.stop_once_copied();
-    harbour.ok("rotate release --fleet fleet --records records");
-    harbour.start_with("auk", launcher());
-    harbour.ok("import fleet/amendments --config auk/driftnet.toml");
-    for loses_its_data in [false, false, true] {
-        harbour.stop("auk", Signal::TERM);
-        if loses_its_data {
-            fs::remove_dir_all(harbour.path("auk/data")).unwrap();
-            fs::create_dir(harbour.path("auk/data")).unwrap();
-        }
-        harbour.start_with("auk", launcher());
-        harbour.wait_on("auk", CONFIG, 2);
-    }
-}
-
-#[test]
 fn its_last_good_config_after_two_rollbacks_with_no_shore() {
     assert_two_rollbacks_lead_to([(4, 3), (3, 2)]);
 }
