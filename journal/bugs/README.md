@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 813, 620 are fixed, 86 are partly fixed, 68 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 818, 621 are fixed, 87 are partly fixed, 71 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -754,6 +754,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 30. Staged is not loaded | A sick fix is not recalled if its predecessor was rolled back while it waited | fixed | [30.6](30.6-a-revert-closes-an-empty-baseline.md) |
 | 30. Staged is not loaded | Another metric is averaged into the score | fixed | [30.7](30.7-a-metric-is-averaged-into-the-score.md) |
 | 30. Staged is not loaded | The holdback runs out while no boat runs the version | fixed | [30.8](30.8-the-holdback-runs-out-unused.md) |
+| 30. Staged is not loaded | The first fix blamed a build on the running version, drew boats at the yes, and excused boats on 0.4.0 | fixed | [30.9](30.9-three-faults-of-the-first-fix.md) |
 | 31. A pause stops no boat | Pausing a rollout stops no staged boat. Left: an export carries the pause only in a second file, and the API's export not at all | partly fixed | [31.1](31.1-a-pause-stops-no-boat.md), [860](../860-a-pause-that-travels.md) |
 | 32. `health`, and the protocol loop | One camera's or class's score hides another's. Left: a part whose number follows its score, under a name that is not known for a part's | partly fixed | [32.1](32.1-one-subjects-score-hides-anothers.md) |
 | 32. `health`, and the protocol loop | A long report from `health` freezes a boat past a rollback | fixed | [32.2](32.2-a-long-report-freezes-a-boat.md) |
@@ -812,6 +813,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 40. Found since 0.4.0 | The scrub empties the cache under a load, so a sound release is recalled or a boat has no model | fixed | [40.2](40.2-the-scrub-empties-the-cache.md) |
 | 40. Found since 0.4.0 | A build that ends the daemon keeps the boat from its sound model | fixed | [40.3](40.3-a-build-that-ends-the-daemon.md) |
 | 40. Found since 0.4.0 | A revert that waits for a hanging load is late on a slow disk | open | [40.4](40.4-a-revert-waits-too-long-for-a-hanging-load.md) |
+| 40. Found since 0.4.0 | `publish` asks about a sound `.tgz` that is padded with zeros, and calls it damaged | open | [37.4](37.4-a-truncated-archive-is-signed.md) |
+| 40. Found since 0.4.0 | After a rotation, a paused version that falls sick is not recalled | open | [40.10](40.10-a-paused-version-is-not-recalled-after-a-rotation.md) |
+| 40. Found since 0.4.0 | A boat drops a kept config whose stage a rotation has voided, at a restart or with a new data folder | partly fixed | [40.11](40.11-a-config-whose-stage-is-voided.md) |
 | 40. Found since 0.4.0 | A gateway that reaches only a follower hides a sick release | fixed | [40.20](40.20-a-gateway-at-a-follower-hides-a-sick-release.md), [880](../880-reports-round-a-cut.md) |
 | 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers | fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
 | 40. Found since 0.4.0 | A notification names only ten boats | fixed | [40.22](40.22-a-notification-names-only-ten-boats.md) |
@@ -822,3 +826,4 @@ The files here whose names begin with a letter are about bugs from before that r
 | 40. Found since 0.4.0 | A backup silently lacks the program of `notify.command` | open | [40.34](40.34-a-backup-lacks-the-program-that-notifies.md) |
 | 40. Found since 0.4.0 | The pause that travels missed a superseded version, kept stale receipts, and lost the orders of a shore on 0.4.0 | fixed | [40.40](40.40-gaps-in-the-pause.md) |
 | 40. Found since 0.4.0 | A rotation ends a pause that shore's log has lost, or revives one whose end it has lost | open | [40.41](40.41-a-rotation-and-a-pause-that-shore-lacks.md) |
+| 40. Found since 0.4.0 | A plain score is refused after a log that has another score and then a line such as `device=cuda`, which is taken for a title. Release 0.4.0 read it | open | [870](../870-whose-score-it-is.md) |
