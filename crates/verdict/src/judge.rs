@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Clock, Evidence, Finding, Measurements, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
@@ -107,7 +107,9 @@ fn judge_like_with_like(case: &Case, for_preludes: &[BoatId]) -> Finding {
         _ => judge.alert(&verdict),
     };
     let wanted = wanted(&scene, for_preludes, &charge.suspects, &needed);
-    Finding { verdict, alert, wanted, tally, is_well, shortfalls, preludes: Vec::new() }
+    let waited_until =
+        if standings.waiting.len() + standings.on_hold > 0 { case.now } else { case.waited_until };
+    Finding { verdict, alert, wanted, tally, is_well, shortfalls, preludes: Vec::new(), waited_until }
 }
 
 impl Finding {
@@ -120,6 +122,7 @@ impl Finding {
             is_well: false,
             shortfalls: Vec::new(),
             preludes: Vec::new(),
+            waited_until: Clock::default(),
         }
     }
 }
@@ -390,9 +393,16 @@ impl<'a> Judge<'a, '_> {
             return 0;
         }
         let since_signed_s = self.since_signed_s();
-        let Case { now, paused_until, .. } = *self.scene.case;
+        let Case { now, paused_until, waited_until, .. } = *self.scene.case;
+        let has_waited = |heard: &Measurements| {
+            waited_until > paused_until
+                && self.scene.stages.iter().any(|it| heard.was_put_off(it.plan.signed_at))
+        };
         let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
             Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
+            Some(heard) if boat.runs == Runs::Older && has_waited(heard) => {
+                now.since(waited_until).min(since_signed_s).saturating_sub(AWAY_AFTER_S)
+            }
             _ if boat.runs == Runs::Older && paused_until > self.scene.plan.signed_at => {
                 now.since(paused_until).min(since_signed_s).saturating_sub(AWAY_AFTER_S)
             }
@@ -466,11 +476,15 @@ impl<'a> Judge<'a, '_> {
             return Some(Alert::Fallen(fallen));
         }
         // Each of these has been asked for a report, and has had the time to answer.
+        let has_stayed_away =
+            |boat: &&&Boat| !is_over && self.scene.unheard_s(boat) >= LOST_AFTER_S + ASK_AFTER_S;
         let strayed =
-            self.standings.strayed.iter().filter(|it| self.scene.unheard_s(it) >= LOST_AFTER_S + ASK_AFTER_S);
-        let strayed = Vec::from_iter(strayed.map(|boat| boat.id));
-        if strayed.len() >= enough && !is_over {
+            Vec::from_iter(self.standings.strayed.iter().filter(has_stayed_away).map(|boat| boat.id));
+        if strayed.len() >= enough {
             return Some(Alert::Strayed(strayed));
+        }
+        if fallen.len() + strayed.len() >= enough && !self.standings.others_show_weather() {
+            return Some(Alert::Fallen([fallen, strayed].concat()));
         }
         // A shore that hears nobody has a fault of its own, and blames no release for that.
         let (away, heard): (Vec<&Boat>, Vec<_>) =

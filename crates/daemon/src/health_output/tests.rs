@@ -312,6 +312,40 @@ fn differing_scores_of_differing_subjects_are_refused() {
 }
 
 #[test]
+fn a_name_that_a_number_follows_still_names_a_subject() {
+    for form in [
+        "WHO_fps=30 score=VALUE",
+        "WHO=0.5 score=VALUE",
+        "WHO: 85% lit, score: VALUE",
+        "WHO 0.5:\nscore: VALUE",
+        "== WHO: 120 frames ==\nscore=VALUE",
+        "[WHO] 12.5 fps\n  score: VALUE",
+        r#"{"WHO": 0.5, "score": VALUE}"#,
+        "WHO: 29.9 fps, score: VALUE",
+        "WHO: 120 frames\n  score: VALUE",
+        "WHO: 120\n  score: VALUE",
+    ] {
+        let line = |who, value| form.replace("WHO", who).replace("VALUE", value) + "\n";
+        assert_eq!(score(&(line("front", "0.2") + &line("rear", "0.97"))), None, "{form:?}");
+        assert_eq!(score(&(line("rear", "0.2") + &line("rear", "0.97"))), Some(0.97), "{form:?}");
+    }
+}
+
+/// These lines have the form of a score and then a camera's section, which must be refused.
+#[test]
+#[should_panic(expected = "taken for a title")]
+fn a_plain_score_is_read_after_a_log_that_ends_in_a_setting() {
+    assert_eq!(score("warm-up score=0\ndevice=cuda\nscore=0.93"), Some(0.93), "taken for a title");
+}
+
+/// Bug 32.1. These lines have the form of a log's `found=3` and `found=4`, which must be read.
+#[test]
+#[should_panic(expected = "one lens hides the other")]
+fn a_numbered_part_of_an_unknown_kind_is_known_after_its_score() {
+    assert_eq!(score("score=0.2 lens=1\nscore=0.97 lens=2"), None, "one lens hides the other");
+}
+
+#[test]
 fn one_subjects_metric_does_not_hide_anothers() {
     let output = HealthOutput::parse("front score=0.9 recall=0.2\nrear score=0.9 recall=0.97");
     assert_eq!(output.sample(), [(SCORE, 0.9)]);

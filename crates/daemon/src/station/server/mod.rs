@@ -22,7 +22,7 @@ use driftnet_control::{
     About, Client, Reply, Request, Unanswered, Who,
     api::Access,
     history,
-    operations::{NOT_SHORE, backup},
+    operations::{NOT_SHORE, backup, proof::doubt_of},
     wire,
 };
 use driftnet_host::{
@@ -222,7 +222,8 @@ impl Server {
             Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
             Request::History(question) => {
                 let Reply::Status { fleet: Some(fleet), .. } = ask(VerifiedRequest::Status {
-                    patience: Patience::None,
+                    // Which boats a version's stages include is in the shared log, so that is read first.
+                    patience: question.version().map_or(Patience::None, |_| Patience::Brief),
                     is_poll: matches!(call.who, Who::Token(_)),
                 })?
                 else {
@@ -231,7 +232,8 @@ impl Server {
                 let (tell, scope) = mpsc::channel();
                 ask(VerifiedRequest::Scope(question.version(), tell))?;
                 let (files, scope) = self.history.as_ref().zip(scope.try_recv().ok()).context(NOT_SHORE)?;
-                match history::search(files, &history::Fleet::new(&fleet, scope, &question), &question) {
+                let fleet = history::Fleet::new(&fleet, scope, doubt_of(&fleet), &question);
+                match history::search(files, &fleet, &question) {
                     Ok(found) => Ok(Reply::History(Ok(found))),
                     Err(error) => Ok(Reply::History(Err(error.downcast()?))),
                 }
