@@ -1,4 +1,4 @@
-# 40.10: after a rotation, a paused version that falls sick is not recalled
+# 40.10: after a rotation, a paused version that falls sick is not recalled (open)
 
 **Found by** an independent check of the operator's tools.
 
@@ -8,15 +8,14 @@ version fell from 0.9 to 0.2. Five minutes later there was no verdict, and no al
 **Cause.** Shore judges only staged boats. The rotation voided the stage, the boats kept the version, and shore signed no stage of a
 paused version again.
 
-**Fix.** Shore signs such a stage again as soon as one of its boats reports that it runs the version. That puts back what stood before
-the rotation, and the pause goes on stopping the others.
+**Tried, and undone.** Shore signed the stage again as soon as one of its boats reported that it ran the version. That passed in the lab,
+where the boats never saw the gap. On real daemons shore then judged the version, but the staged boats' reports had no baseline, and after
+five minutes at 0.2 the verdict was still "not enough evidence". It seems that a boat drops its baseline with the voided stage. The attempt
+also ended the alert, so it was worse than the bug.
 
-**Rejected.** Judging the voided stage in shore's memory would not do, since boats measure only for the stages that they hold. A stage
-for just the boats that run it would leave two stages with one date and one set of lots, which the verdict has never been tried on.
+**What a fix needs.** A boat must keep its measurements of a version that it runs while no stage of it stands. By the same reading, a stage that
+shore signs again at once can lose its baselines too, which has not been tried.
 
-**What is left.** A stage that shore did not sign, or signed before `revoke shore`, may be a thief's, and stays void. The alert
-`stage_voided` now says that shore does not judge the boats that run that version.
+**Meanwhile.** The alert `stage_voided` now says that shore does not judge the boats that run the version.
 
-**Test.** `or_at_once_if_boats_run_it_so_that_shore_can_still_recall_it`.
-
-**Cost.** A staged boat that does not obey the pause, such as one on 0.4.0, can switch, as it could before the rotation.
+**Test.** `and_is_recalled_meanwhile_if_it_falls_sick` is expected to fail.

@@ -122,8 +122,10 @@ fn a_paused_version_gets_its_stage_back_once_it_is_resumed() {
     assert!(stages(&shore) == before && !is_alerted(&shore));
 }
 
+/// A known bug: see journal/bugs/40.10-a-paused-version-is-not-recalled-after-a-rotation.md.
 #[test]
-fn or_at_once_if_boats_run_it_so_that_shore_can_still_recall_it() {
+#[should_panic(expected = "it is not recalled")]
+fn and_is_recalled_meanwhile_if_it_falls_sick() {
     let mut sea = Sea::rolling_out(gated(&[25.0, 100.0]));
     sea.sail(6 * MINUTE, well);
     sea.order(Order::Pause(NEW));
@@ -131,8 +133,7 @@ fn or_at_once_if_boats_run_it_so_that_shore_can_still_recall_it() {
     let kept = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
     sea.shore.submit(&Change::Rotate(kept).sign(&FLEET.root, &FLEET.trust).unwrap());
     sea.sail(MINUTE, well);
-    assert!(sea.percent() == 25.0 && sea.shore.view().rollout.unwrap().paused);
-    check!(sea, sea.recalls(5 * MINUTE, sick(|_| true)));
+    assert!(sea.recalls(5 * MINUTE, sick(|_| true)), "it is not recalled");
 }
 
 #[test]
