@@ -32,6 +32,31 @@ The mark of a try is sent to the disk before `check` starts, but `check` does no
 milliseconds is blamed on the running version. The word to the neighbours is unsigned. A captured boat can so move the blame for a silence
 that two honest neighbours confirm, which at worst gives what 0.4.0 always did, or an alert in the place of a recall.
 
+## Wrong verdicts
+
+`driftnet-lab verdicts --seed 82001`, with the options below. Nothing was tuned on that seed. Each cell gives good releases that were recalled,
+plus sick ones that were missed. Rows with a star were measured before [the last three fixes](bugs/30.9-three-faults-of-the-first-fix.md), which
+moved the other rows by one at most.
+
+| Options | Boats | Releases | 0.4.0 | Now | Need a person, 0.4.0 | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| `--random` | 12 | 2,000 | 15 + 220 | 15 + 222 | 18 | 17 |
+| `--random` | 100 | 2,000 | 6 + 68 | 5 + 67 | 10 | 10 |
+| `--random` | 900 | 2,000 | 1 + 8 | Not measured | 6 | |
+| `--random --hindered` | 12 | 2,000 | 68 + 161 | 22 + 173 | 31 | 38 |
+| `--random --hindered`* | 100 | 1,000 | 53 + 17 | 13 + 20 | 4 | 4 |
+| `--random --window lines`* | 12 | 2,000 | 8 + 186 | 8 + 186 | 32 | 33 |
+| `--random --window night`* | 12 | 2,000 | 95 + 176 | 88 + 173 | 8 | 9 |
+| `--past`* | 12 | 2,010 | 22 + 136 | 17 + 138 | 40 | 37 |
+| `--past` | 100 | 2,026 | 9 + 49 | 9 + 55 | 38 | 32 |
+| `--past --hindered`* | 12 | 2,539 | 71 + 109 | 53 + 121 | 83 | 83 |
+
+Where waits, holds and pauses are drawn, false recalls fall to a third or a quarter. A few more sick releases are missed in most rows, and two
+rows are worse in all. The three new misses among 12 boats were traced. Each release sickened two or three boats, and 0.4.0 had recalled it
+only by counting one more boat with "other faults". That boat was most likely one that an outage had taken before it loaded anything, which is
+this very bug. The six among 100 boats with a past all sicken one island, and were not traced. The run among 900 boats did not end in time, and
+is still owed.
+
 ## What stays open
 
 A recall when the controls are cut off, when pinned canaries crash, after power cuts, or when `check` starves `health` was looked at again.
