@@ -19,7 +19,7 @@ impl Judging {
     /// The voided stage to sign again next, with the name of its record. Call only once shore has met a boat.
     pub fn stage_to_repeat(&mut self, track: TrackFacts) -> Option<(RecordId, Stage)> {
         self.repeats.retain(|_, until| track.cx.now < *until);
-        let due = voided_stages(track).find(|(_, stage)| self.may_repeat(track, stage));
+        let due = voided_stages(track).find(|(_, stage)| self.may_repeat(track, stage.version));
         due.filter(|(id, _)| !self.repeats.contains_key(id))
     }
 
@@ -29,31 +29,23 @@ impl Judging {
 
     /// The alert about a voided stage that shore is not about to sign again.
     pub fn voided_stage(&self, track: TrackFacts, has_met_a_boat: bool) -> Option<Alert> {
-        let voided = Vec::from_iter(voided_stages(track).map(|(_, stage)| stage));
-        let waiting = voided.iter().filter(|stage| !(has_met_a_boat && self.may_repeat(track, stage)));
+        let voided = Vec::from_iter(voided_stages(track).map(|(_, stage)| stage.version));
+        let waiting = voided
+            .iter()
+            .copied()
+            .filter(|&version| !(has_met_a_boat && self.may_repeat(track, version)))
+            .max();
         waiting
-            .map(|stage| stage.version)
-            .max()
-            .or_else(|| narrowed(track).filter(|&version| voided.iter().all(|it| it.version != version)))
+            .or_else(|| narrowed(track).filter(|version| !voided.contains(version)))
             .map(Alert::StageVoided)
     }
 
-    /// Whoever has paused a version wants no more boats to get it. But shore judges only staged boats, and must not lose
-    /// sight of any that runs it already.
-    fn may_repeat(&self, track: TrackFacts, stage: &Stage) -> bool {
+    /// Whoever has paused a version wants no more boats to get it.
+    fn may_repeat(&self, track: TrackFacts, version: Version) -> bool {
         !track.cx.lacks_rollout_key()
-            && (!track.state.steering.is_paused(stage.version) || is_run_unwatched(track, stage))
-            && self.check_not_sick(track, stage.version).is_ok()
+            && !track.state.steering.is_paused(version)
+            && self.check_not_sick(track, version).is_ok()
     }
-}
-
-/// Whether one of a voided stage's boats runs its version, and is in no stage that stands.
-fn is_run_unwatched(track: TrackFacts, stage: &Stage) -> bool {
-    let Ok(release) = track.ledger.live_release(stage.version) else { return false };
-    let runs_it =
-        |boat| track.reports.last_ran(boat).is_some_and(|it| it.state.running == Some(stage.version));
-    let mut boats = track.roster().boats.into_iter().map(|it| it.id);
-    boats.any(|boat| runs_it(boat) && stage.includes(boat) && !track.ledger.allows(release, boat))
 }
 
 /// Oldest first, and then the orders to boats that are staged.
