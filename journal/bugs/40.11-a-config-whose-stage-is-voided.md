@@ -16,6 +16,6 @@ is refused as before.
 
 **What is left.** A boat whose second place had no room for the copy, or cannot be read, still drops the release.
 
-**Test.** `a_config_whose_stage_a_rotation_has_voided`.
+**Test.** None yet in the project. The two scripts that found it hold on real daemons.
 
 **Cost.** One more read of the second place, at a start that would otherwise be refused.
