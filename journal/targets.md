@@ -8,9 +8,12 @@ The main job's figures are from 59175bbd, and entries [235](235-the-channels-fin
 
 | What | 0.4.0 | Now | Target | State |
 |---|--:|--:|--:|---|
+| The main job on a silent channel, mean of 30 fresh fleets (ten kinds, seeds 95001 to 95003), timed in turn | 818 | 820 | No slower | Met, within the spread between seeds |
+| Cases of the independent checks that hold, of 289 | | 270 | All | Missed. One is wrong, and the other 18 are of causes 34 and 38 |
+| [Wrong verdicts](820-staged-is-not-loaded.md#wrong-verdicts) in about 2,000 releases: 12 boats; 100; 100 with a past | 235; 74; 58 | 237; 72; 64 | No size is worse | Missed, and 900 boats were not measured. With holds and pauses, 12 boats have 195 for 229 |
 | [Seconds until 1,000 boats have heard the pause of a rollout](860-a-pause-that-travels.md#speed-and-cost), three seeds | Never | 0.4 to 1.7 | As for a rollback, 0.7 to 1.8 | Met |
 | [A question about a year of 900 boats' history](840-a-history-with-no-short-cuts.md), in seconds | 0.18 to 0.70 | 0.84 to 1.46 | 1 | Missed. The quicker answers were wrong |
-| `.ci/run` on 32 cores, in minutes, with the old releases already built | About 23 | About 31 | 15 | Missed. [Real daemons now have the machine to themselves](850-ci-gives-the-daemons-the-machine.md) |
+| `.ci/run` on 32 cores, in minutes, with the old releases already built | About 23 | 25 | 15 | Missed. [Real daemons now have the machine to themselves](850-ci-gives-the-daemons-the-machine.md) |
 | Every bound is reviewed, and tested at its limit | | | All crates | [Partly met](890-the-table-of-bounds.md) |
 | A pause of deliveries starves nothing; vessel control at the limits; honest tests | | | | Not begun. They are causes 34, 38 and 39 in [the table of bugs](bugs/README.md) |
 

@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 818, 621 are fixed, 87 are partly fixed, 71 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 822, 620 are fixed, 88 are partly fixed, 75 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -746,6 +746,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 29. A bounded list drops what is in use | Eight trials on one boat hide the sickness of the fleet's version | fixed | [29.41](29.41-eight-trials-crowd-out-the-fleets-version.md) |
 | 29. A bounded list drops what is in use | A watched metric after the first 256 is not judged | fixed | [29.42](29.42-a-metric-after-the-first-256.md) |
 | 29. A bounded list drops what is in use | `import --stopped` promises a build that cannot happen | fixed | [29.60](29.60-a-preload-that-cannot-be-built.md) |
+| 29. A bounded list drops what is in use | With over 64 groups of boats, each on its own old version, stations forget a release that is in service (from reading) | open | [890](../890-the-table-of-bounds.md) |
+| 29. A bounded list drops what is in use | A control has room for six baselines, so a late fall of a seventh version in use may only raise an alert | open | [890](../890-the-table-of-bounds.md) |
+| 29. A bounded list drops what is in use | A rotation loses the labels and exclusions of a ninth version in service (from reading) | open | [890](../890-the-table-of-bounds.md) |
 | 30. Staged is not loaded | Canaries that die as they switch are still said to wait | fixed | [30.1](30.1-dead-canaries-are-said-to-wait.md), [820](../820-staged-is-not-loaded.md) |
 | 30. Staged is not loaded | A release that crashes its boats escapes while they wait for the next | fixed | [30.2](30.2-crashes-escape-while-boats-wait.md) |
 | 30. Staged is not loaded | Crashes on the old version recall the release that the canaries then load | fixed | [30.3](30.3-old-crashes-recall-the-new-release.md) |
@@ -754,6 +757,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 30. Staged is not loaded | A sick fix is not recalled if its predecessor was rolled back while it waited | fixed | [30.6](30.6-a-revert-closes-an-empty-baseline.md) |
 | 30. Staged is not loaded | Another metric is averaged into the score | fixed | [30.7](30.7-a-metric-is-averaged-into-the-score.md) |
 | 30. Staged is not loaded | The holdback runs out while no boat runs the version | fixed | [30.8](30.8-the-holdback-runs-out-unused.md) |
+| 30. Staged is not loaded | A boat whose disk is too full to build the next version blames its crashes on that version (from reading) | open | [30.9](30.9-three-faults-of-the-first-fix.md) |
 | 30. Staged is not loaded | The first fix blamed a build on the running version, drew boats at the yes, and excused boats on 0.4.0 | fixed | [30.9](30.9-three-faults-of-the-first-fix.md) |
 | 31. A pause stops no boat | Pausing a rollout stops no staged boat. Left: an export carries the pause only in a second file, and the API's export not at all | partly fixed | [31.1](31.1-a-pause-stops-no-boat.md), [860](../860-a-pause-that-travels.md) |
 | 32. `health`, and the protocol loop | One camera's or class's score hides another's. Left: a part whose number follows its score, under a name that is not known for a part's | partly fixed | [32.1](32.1-one-subjects-score-hides-anothers.md) |
@@ -817,7 +821,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 40. Found since 0.4.0 | After a rotation, a paused version that falls sick is not recalled | open | [40.10](40.10-a-paused-version-is-not-recalled-after-a-rotation.md) |
 | 40. Found since 0.4.0 | A boat drops a kept config whose stage a rotation has voided, at a restart or with a new data folder | partly fixed | [40.11](40.11-a-config-whose-stage-is-voided.md) |
 | 40. Found since 0.4.0 | A gateway that reaches only a follower hides a sick release | fixed | [40.20](40.20-a-gateway-at-a-follower-hides-a-sick-release.md), [880](../880-reports-round-a-cut.md) |
-| 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers | fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
+| 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers. Left: where the station between them runs 0.4.0 | partly fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
 | 40. Found since 0.4.0 | A notification names only ten boats | fixed | [40.22](40.22-a-notification-names-only-ten-boats.md) |
 | 40. Found since 0.4.0 | The detector that a failed config started runs on with a rolled-back model | open | [40.30](40.30-a-failed-configs-detector-runs-on.md) |
 | 40. Found since 0.4.0 | A hold that is heard in a look back sends a boat back to the config that made it deaf | fixed | [40.31](40.31-a-hold-in-a-look-back.md) |
