@@ -44,6 +44,7 @@ pub(super) struct Pleading {
 struct Hunger {
     is_delta: bool,
     lacking: usize,
+    wanted_at: Time,
     starves_at: Time,
     /// Since the last chunk came: the symbols from the strategy, less those from the floor.
     from_the_strategy: i64,
@@ -104,15 +105,20 @@ impl Pleading {
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODEL_WAIT_FACTOR });
             let feeds = (airtime * AIRTIMES_PER_CHUNK).max(radio.stretched(timers::MIN_FED)) * slower;
             let first_wait = feeds + airtime * AIRTIMES_PER_HOP * hops.into();
-            let starves_at = now + (stretched(&radio, timers::FIRST_CHUNK_TIMEOUT) * slower).max(first_wait);
+            let first_wait = first_wait.max(stretched(&radio, timers::FIRST_CHUNK_TIMEOUT) * slower);
             let hunger = self.hungers.entry(id).or_insert(Hunger {
                 is_delta,
                 lacking,
-                starves_at,
+                wanted_at: now,
+                starves_at: now + first_wait,
                 from_the_strategy: 0,
                 queued: Duration::ZERO,
                 queued_in_all: Duration::ZERO,
             });
+            // A boat that has just started wants its streams before it has learnt of the other traffic that slows them.
+            if cx.spells.is_some() {
+                hunger.starves_at = hunger.starves_at.max(hunger.wanted_at + first_wait);
+            }
             let gained = std::mem::replace(&mut hunger.lacking, lacking).saturating_sub(lacking);
             if gained > 0 {
                 self.provider.iter_mut().for_each(|(_, since)| *since = now);
@@ -243,7 +249,7 @@ impl NextPlea {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::seconds;
+    use driftnet_base::{Spells, millis, seconds};
 
     use super::*;
     use crate::tdma::testing::{BesideTheFirst, RADIO, World};
@@ -264,5 +270,24 @@ mod tests {
         };
         let [quick, first] = [11_000_000, RADIO.bits_per_second].map(|rate| starves_at(rate).unwrap());
         assert!(first > 300 && quick.abs_diff(first) <= 1, "{quick} s and {first} s");
+    }
+
+    #[test]
+    fn a_boat_that_learns_of_other_traffic_after_its_start_starves_no_sooner_for_that() {
+        let starves_at = |learns_at| {
+            let (mut world, mut pleading) = (World::new(1), Pleading::default());
+            world.delta.layout.usual.needed = 760;
+            (0..1000).find(|&second| {
+                world.now = Time(0) + seconds(second);
+                if second == learns_at {
+                    world.spells = Some(Spells::of_length(millis(12), 0.58, millis(6)));
+                    world.air.1.limit = Some(0.58);
+                }
+                pleading.review(&mut world.cx());
+                pleading.starved(world.now).next().is_some()
+            })
+        };
+        let [at_once, later, never] = [0, 10, u64::MAX].map(|it| starves_at(it).unwrap());
+        assert!(later == at_once && never < at_once, "{at_once} s, {later} s and {never} s");
     }
 }
