@@ -7,7 +7,7 @@ use driftnet_node::{
     Event, Frame,
     wire::{Body, StreamId, stream_id},
 };
-use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
+use driftnet_release::{Code, Math, Part, Release, Symbol, part_of, xor_into};
 use driftnet_shore as shore;
 
 use crate::{
@@ -110,7 +110,7 @@ impl Codewords {
         };
         let truth = |chunk: u16| {
             let symbols = codewords.get(usize::from(chunk))?.symbols(math);
-            symbols.get(usize::from(symbol.number)).map(|symbol| symbol.bytes.clone())
+            symbols.get(usize::from(symbol.number)).map(|whole| part_of(&whole.bytes, symbol.half))
         };
         let xor_with = |sum: Bytes, &chunk: &u16| {
             let mut sum = sum.to_vec();

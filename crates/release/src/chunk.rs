@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Code, Hash, Math, Verified, XorSet};
+use crate::{Code, Half, Hash, Math, Verified, XorSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
@@ -16,6 +16,8 @@ pub struct Chunk {
 pub struct Symbol {
     pub number: u16,
     pub xor: XorSet,
+    /// `None` for a whole symbol.
+    pub half: Option<Half>,
     pub bytes: Bytes,
 }
 
@@ -55,7 +57,7 @@ impl Verified<Chunk> {
         }
         let chunks: Vec<_> = others.iter().chain([self]).map(|chunk| &chunk.bytes).collect();
         let bytes = math.encode_sum(code, &chunks, &wanted.clone().collect::<Vec<_>>());
-        wanted.zip(bytes).map(|(number, bytes)| Verified(Symbol { number, xor, bytes })).collect()
+        wanted.zip(bytes).map(|(number, bytes)| Verified(Symbol { number, xor, half: None, bytes })).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use reed_solomon_simd::{
     rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder},
 };
 
-use crate::{Symbol, XorSet, short_code::ShortCodeEngine};
+use crate::{HALF_SIZE, Half, Symbol, XorSet, halves, short_code::ShortCodeEngine};
 
 /// What is left of a 1,472-byte frame after its headers.
 pub const SYMBOL_SIZE: usize = 1436;
@@ -61,7 +61,10 @@ impl Code {
     pub fn encode(&self, chunk: &[u8], wanted: Range<u16>) -> Vec<Symbol> {
         assert!(chunk.len() == self.chunk_len);
         let bytes = self.encode_sum(&[chunk], &wanted.clone().collect::<Vec<_>>());
-        wanted.zip(bytes).map(|(number, bytes)| Symbol { number, xor: XorSet::NONE, bytes }).collect()
+        wanted
+            .zip(bytes)
+            .map(|(number, bytes)| Symbol { number, xor: XorSet::NONE, half: None, bytes })
+            .collect()
     }
 
     /// These symbols of the XOR of `chunks`, which must all have this code's K.
@@ -72,7 +75,7 @@ impl Code {
         let mut out = vec![0; numbers.len() * SYMBOL_SIZE];
         let repair = self.repair_up_to(numbers.iter().copied());
         let mut encoder = LowRateEncoder::new(k, repair, STRIPE, DefaultEngine::new(), None).expect(FITS);
-        for stripe in stripes() {
+        for stripe in stripes(SYMBOL_SIZE) {
             let column = |number: usize| &source[number * SYMBOL_SIZE..][stripe.clone()];
             encoder.reset(k, repair, stripe.len()).expect(FITS);
             (0..k).for_each(|number| encoder.add_original_shard(column(number)).expect(FITS));
@@ -86,19 +89,41 @@ impl Code {
         numbers.iter().map(|_| out.split_to(SYMBOL_SIZE)).collect()
     }
 
-    /// The chunk, if `symbols` are enough, distinct and well formed. One wrong symbol spoils it silently.
+    /// The chunk, if `symbols` are enough of each half, distinct and well formed. One wrong symbol spoils it silently.
     pub fn decode(&self, symbols: &[Symbol]) -> Option<Bytes> {
-        let k = usize::from(self.needed());
-        if symbols.iter().any(|symbol| symbol.bytes.len() != SYMBOL_SIZE) {
+        if !symbols.iter().all(Symbol::is_well_formed) {
             return None;
         }
-        let mut chunk = vec![0; k * SYMBOL_SIZE];
+        let mut chunk = match symbols.iter().all(|symbol| symbol.half.is_none()) {
+            true => self.source_of(symbols, SYMBOL_SIZE)?,
+            false => self.source_by_halves(symbols)?,
+        };
+        chunk.truncate(self.chunk_len);
+        Some(chunk.into())
+    }
+
+    fn source_by_halves(&self, symbols: &[Symbol]) -> Option<Vec<u8>> {
+        let mut chunk = vec![0; usize::from(self.needed()) * SYMBOL_SIZE];
+        for half in Half::BOTH {
+            let halves = Vec::from_iter(symbols.iter().filter_map(|symbol| symbol.only(half)));
+            let source = self.source_of(&halves, HALF_SIZE)?;
+            for (whole, bytes) in chunk.chunks_mut(SYMBOL_SIZE).zip(source.chunks(HALF_SIZE)) {
+                halves::paste(whole, half, bytes);
+            }
+        }
+        Some(chunk)
+    }
+
+    /// Symbols `0..K` end to end, from `symbols` that are all `width` bytes long.
+    fn source_of(&self, symbols: &[Symbol], width: usize) -> Option<Vec<u8>> {
+        let k = usize::from(self.needed());
+        let mut source = vec![0; k * width];
         let repair = self.repair_up_to(symbols.iter().map(|symbol| symbol.number));
         let mut decoder =
             LowRateDecoder::new(k, repair, STRIPE, ShortCodeEngine::default(), None).expect(FITS);
-        for stripe in stripes() {
+        for stripe in stripes(width) {
             let mut put = |number: usize, column: &[u8]| {
-                chunk[number * SYMBOL_SIZE..][stripe.clone()].copy_from_slice(column);
+                source[number * width..][stripe.clone()].copy_from_slice(column);
             };
             decoder.reset(k, repair, stripe.len()).expect(FITS);
             for symbol in symbols {
@@ -112,8 +137,7 @@ impl Code {
             }
             decoder.decode().ok()?.restored_original_iter().for_each(|(number, column)| put(number, column));
         }
-        chunk.truncate(self.chunk_len);
-        Some(chunk.into())
+        Some(source)
     }
 
     /// How many repair symbols to reckon with. A shorter code has the same symbols as far as it goes, and costs less.
@@ -123,8 +147,8 @@ impl Code {
     }
 }
 
-fn stripes() -> impl Iterator<Item = Range<usize>> {
-    (0..SYMBOL_SIZE).step_by(STRIPE).map(|start| start..SYMBOL_SIZE.min(start + STRIPE))
+fn stripes(width: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..width).step_by(STRIPE).map(move |start| start..width.min(start + STRIPE))
 }
 
 /// XORs `bytes` into the front of `sum`.

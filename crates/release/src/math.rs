@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{BLOCK_SIZE, Code, Hash, Symbol, Width, xor_into};
+use crate::{BLOCK_SIZE, Code, Hash, Symbol, Width, part_of, xor_into};
 
 /// Each answer depends only on the arguments, so an implementation may remember answers. That is what lets
 /// one process simulate a thousand boats on real bytes.
@@ -27,7 +27,7 @@ pub trait Math: Send + Sync {
         let numbers: Vec<_> = symbols.iter().map(|symbol| symbol.number).collect();
         for (symbol, known) in symbols.iter_mut().zip(self.encode_sum(code, chunks, &numbers)) {
             let mut bytes = symbol.bytes.to_vec();
-            xor_into(&mut bytes, &known);
+            xor_into(&mut bytes, &part_of(&known, symbol.half));
             symbol.bytes = bytes.into();
         }
     }

@@ -95,6 +95,7 @@ pub enum Input<'a> {
     },
     /// A symbol was heard, and the node has already kept it if it was of use. The symbol is `of` that chunk once the
     /// chunks that this boat holds are taken out. It is of none if two are left, or if it cannot be trusted yet.
+    /// Any two [halves](driftnet_base::Half) from one sender count as a symbol, with the number of the later.
     Symbol {
         from: BoatId,
         symbol: SymbolId,
@@ -187,7 +188,8 @@ pub trait Air {
     /// Whether the symbol is ready to send. If not, it is made ready with those that follow it, and `poll` is called.
     fn prepare(&mut self, symbol: SymbolId) -> bool;
 
-    /// Sends a symbol at once, if it is ready. Returns the frames that took: none, one, or two with a voucher.
+    /// Sends a symbol at once, if it is ready. Returns the frames that took: none, one, or two with a voucher. Its two
+    /// halves count as one, since the spells allow for them.
     ///
     /// The node does not hold a symbol back. The strategy must wait for [`idle_at`](Self::idle_at), which keeps the
     /// radio's queue short and allows for any cap, and for [`clear_at`](Self::clear_at), which lets a rollback through.

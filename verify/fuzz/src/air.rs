@@ -17,13 +17,17 @@ use driftnet_node::{
     },
     wire::*,
 };
-use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, Symbol, Testimony, XorSet};
+use driftnet_release::{BitSet, BoatId, Fingerprint, HALF_SIZE, Licence, Part, SYMBOL_SIZE, Symbol, Testimony, XorSet};
 
 use crate::{
     FLEET, boat_key, joined, parts,
     statements::{air_order, checkpoint, echo, missing_list, pause, question, report, signed, unsigned},
     station::{LICENCE, MOVING, Station},
 };
+
+/// The first bytes of bodies that hold half of a symbol.
+const FIRST_HALF: u8 = 3;
+const SECOND_HALF: u8 = 4;
 
 pub fn run(input: &[u8]) {
     let [setting, frames @ ..] = input else { return };
@@ -87,8 +91,8 @@ fn with_signatures(mut message: Message) -> Message {
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
 fn burst(station: &mut Station, radio: RadioNumber, sender: BoatId, part: &[u8]) {
     let [head @ .., fill, count] = part else { return };
-    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse(&[head, &[*fill; SYMBOL_SIZE]].concat()[..])
-    else {
+    let size = if matches!(head, [FIRST_HALF | SECOND_HALF, ..]) { HALF_SIZE } else { SYMBOL_SIZE };
+    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse(&[head, &vec![*fill; size]].concat()[..]) else {
         return;
     };
     for _ in 0..count % 80 {
@@ -193,8 +197,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let frame = |message: &Message| {
         postcard::to_extend(&postcard::to_stdvec(message).unwrap()[..], vec![2, 30, 1]).unwrap()
     };
-    let burst = |fill| [&[2, 30, 0][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
-    let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
+    let burst = |(kind, fill)| [&[2, 30, kind][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
+    let bursts = |from: usize| match from % 4 {
+        3 => vec![(FIRST_HALF, 1), (SECOND_HALF, 1), (FIRST_HALF, 0), (0, 0)],
+        _ => vec![(0, 1), (0, 0)],
+    };
+    let script =
+        |from: usize| joined(talk[from..].iter().take(5).map(frame).chain(bursts(from).into_iter().map(burst)));
     (0..16)
         .flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat()))
         .chain([include_bytes!("../findings/sounding-runs-off-the-code").to_vec()])
@@ -218,7 +227,7 @@ fn with_every_kind(mut talk: Vec<Message>) -> Vec<Message> {
 }
 
 fn voucher(stream: StreamId) -> Message {
-    let symbol = |number| Symbol { number, xor: XorSet::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
+    let symbol = |number| Symbol { number, xor: XorSet::NONE, half: None, bytes: vec![1; SYMBOL_SIZE].into() };
     let symbols = (0..8).map(|number| Fingerprint::of(stream.0, 4, &symbol(number))).collect();
     Message::Voucher(symbols)
 }

@@ -196,7 +196,7 @@ struct Zeros;
 impl Math for Zeros {
     fn encode(&self, _: Code, _: &Bytes, wanted: std::ops::Range<u16>) -> Vec<Symbol> {
         wanted
-            .map(|number| Symbol { number, xor: XorSet::NONE, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) })
+            .map(|number| Symbol { number, xor: XorSet::NONE, half: None, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) })
             .collect()
     }
 

@@ -62,7 +62,7 @@ fn pretend(job: Job) -> Option<Done> {
         }
         Job::Encode(chunk, xor, numbers) => {
             let bytes = forgery::wrong_bytes(chunk.number.into());
-            let symbol = |number| forgery::pass_off(Symbol { number, xor, bytes: bytes.clone() });
+            let symbol = |number| forgery::pass_off(Symbol { number, xor, half: None, bytes: bytes.clone() });
             Some(Done::Encode(chunk, Ok(numbers.map(symbol).collect())))
         }
         _ => None,

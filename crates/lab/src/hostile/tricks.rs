@@ -195,10 +195,16 @@ impl Tricks {
         if self.radio == RadioKind::Channel {
             let (_, name, chunk, symbol) = self.last_symbol.clone().filter(|last| now - last.0 < LIVE)?;
             let number = symbol.number.wrapping_add(self.dice.random_range(1..=AHEAD));
+            let bytes = bytes.slice(..symbol.bytes.len());
             return Some((name, Body::Symbol(chunk, Symbol { number, bytes, ..symbol })));
         }
         let (chunk, needed) = self.any_chunk(ledger)?;
-        let symbol = Symbol { number: self.dice.random_range(..2 * needed), xor: Default::default(), bytes };
+        let symbol = Symbol {
+            number: self.dice.random_range(..2 * needed),
+            xor: Default::default(),
+            half: None,
+            bytes,
+        };
         Some((self.victim()?, Body::Symbol(chunk, symbol)))
     }
 

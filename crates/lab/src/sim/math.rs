@@ -15,7 +15,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, XorSet, xor_into};
+use driftnet_release::{
+    Code, Direct, Half, Hash, Math, SYMBOL_SIZE, Symbol, Width, XorSet, part_of, xor_into,
+};
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
@@ -45,7 +47,7 @@ type Codeword = Arc<OnceLock<Vec<Bytes>>>;
 /// Some of one code's symbols, by number.
 type SymbolTable = Arc<Mutex<Vec<Option<Bytes>>>>;
 
-/// For each symbol's number, an XOR-coded symbol whose subtraction has been seen to leave the true one. Holding the
+/// For each symbol's [`slot`], an XOR-coded symbol whose subtraction has been seen to leave the true one. Holding the
 /// symbol stops its address from being reused.
 type Subtraction = SymbolTable;
 
@@ -123,25 +125,31 @@ impl SharedMath {
 
     fn subtraction(&self, code: Code, left: Hash, chunks: &[&Bytes]) -> Subtraction {
         let key = (code, left, chunks.iter().map(|chunk| self.hash(chunk)).collect());
-        table(&mut self.learn().subtractions, key, code, SUBTRACTIONS_KEPT)
+        table(&mut self.learn().subtractions, key, 2 * code.length(), SUBTRACTIONS_KEPT)
     }
 
     /// What is left of each symbol once the chunks are taken out.
     fn left_of(&self, code: Code, chunks: &[&Bytes], symbols: &[&Symbol]) -> Vec<Vec<u8>> {
-        let (numbers, mut left): (Vec<_>, Vec<_>) =
-            symbols.iter().map(|symbol| (symbol.number, symbol.bytes.to_vec())).unzip();
-        self.add_symbols(code, chunks, &numbers, &mut left);
+        let (parts, mut left): (Vec<_>, Vec<_>) =
+            symbols.iter().map(|symbol| ((symbol.number, symbol.half), symbol.bytes.to_vec())).unzip();
+        self.add_symbols(code, chunks, &parts, &mut left);
         left
     }
 
-    /// XORs the chunks' symbols of these numbers into `sums`.
-    fn add_symbols(&self, code: Code, chunks: &[&Bytes], numbers: &[u16], sums: &mut [Vec<u8>]) {
+    /// XORs the chunks' symbols of these numbers, or those halves of them, into `sums`.
+    fn add_symbols(
+        &self,
+        code: Code,
+        chunks: &[&Bytes],
+        parts: &[(u16, Option<Half>)],
+        sums: &mut [Vec<u8>],
+    ) {
         for chunk in chunks {
             let added =
                 self.with_codeword(code.for_len(chunk.len()), self.hash(&self.keep(chunk)), |_, codeword| {
-                    sums.iter_mut()
-                        .zip(numbers)
-                        .for_each(|(sum, &number)| xor_into(sum, &codeword[usize::from(number)]));
+                    sums.iter_mut().zip(parts).for_each(|(sum, &(number, half))| {
+                        xor_into(sum, &part_of(&codeword[usize::from(number)], half))
+                    });
                 });
             added.expect("the chunk was just kept");
         }
@@ -176,6 +184,7 @@ impl Math for SharedMath {
                 .map(|number| Symbol {
                     number,
                     xor: XorSet::NONE,
+                    half: None,
                     bytes: codeword[usize::from(number)].clone(),
                 })
                 .collect()
@@ -187,12 +196,12 @@ impl Math for SharedMath {
     fn encode_sum(&self, code: Code, chunks: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
         let mut hashes: Vec<_> = chunks.iter().map(|chunk| self.hash(chunk)).collect();
         hashes.sort_by_key(|hash| hash.0);
-        let blend = table(&mut self.learn().blends, (code, hashes), code, BLENDS_KEPT);
+        let blend = table(&mut self.learn().blends, (code, hashes), code.length(), BLENDS_KEPT);
         let mut blend = blend.lock().expect("nothing panics while learning");
         let new: Vec<_> =
             numbers.iter().copied().filter(|&number| blend[usize::from(number)].is_none()).collect();
         let mut sums = vec![vec![0; SYMBOL_SIZE]; new.len()];
-        self.add_symbols(code, chunks, &new, &mut sums);
+        self.add_symbols(code, chunks, &Vec::from_iter(new.iter().map(|&number| (number, None))), &mut sums);
         new.iter().zip(sums).for_each(|(&number, sum)| blend[usize::from(number)] = Some(sum.into()));
         numbers.iter().map(|&number| blend[usize::from(number)].clone().expect("just made")).collect()
     }
@@ -202,15 +211,15 @@ impl Math for SharedMath {
         let subtraction = self.subtraction(code, expected, chunks);
         let mut seen = subtraction.lock().expect("nothing panics while learning");
         let recognised = self.with_codeword(code, expected, |_, codeword| {
+            let truth = |symbol: &Symbol| part_of(&codeword[usize::from(symbol.number)], symbol.half);
             let is_new = |symbol: &&Symbol| !has_seen(&seen, symbol);
             let new: Vec<_> = symbols.iter().filter(is_new).collect();
             for (symbol, left) in new.iter().zip(self.left_of(code, chunks, &new)) {
-                let number = usize::from(symbol.number);
-                seen[number] = (codeword[number] == left).then(|| symbol.bytes.clone());
+                seen[slot(symbol)] = (truth(symbol) == left).then(|| symbol.bytes.clone());
             }
             let are_genuine = symbols.iter().all(|symbol| has_seen(&seen, symbol));
             for symbol in symbols.iter_mut().filter(|_| are_genuine) {
-                symbol.bytes = codeword[usize::from(symbol.number)].clone();
+                symbol.bytes = truth(symbol);
             }
             are_genuine
         });
@@ -223,13 +232,19 @@ impl Math for SharedMath {
     /// Enough distinct symbols of a codeword can only decode to its chunk, so every byte is compared.
     fn decode(&self, code: Code, symbols: &[Symbol], expected: Hash) -> Option<Bytes> {
         let recognised = self.with_codeword(code, expected, |chunk, codeword| {
-            let mut seen = vec![false; codeword.len()];
-            let genuine = symbols.iter().all(|symbol| {
-                let number = usize::from(symbol.number);
-                codeword.get(number).is_some_and(|truth| are_equal(truth, &symbol.bytes))
-                    && !std::mem::replace(&mut seen[number], true)
-            });
-            (genuine && symbols.len() >= usize::from(code.needed())).then_some(chunk)
+            let is_genuine = |symbol: &Symbol| {
+                codeword.get(usize::from(symbol.number)).is_some_and(|truth| match symbol.half {
+                    None => are_equal(truth, &symbol.bytes),
+                    Some(_) => part_of(truth, symbol.half) == symbol.bytes,
+                })
+            };
+            let has_enough = |half| {
+                let mut seen = vec![false; codeword.len()];
+                let of_half = || symbols.iter().filter(|symbol| symbol.has(half));
+                of_half().all(|symbol| !std::mem::replace(&mut seen[usize::from(symbol.number)], true))
+                    && of_half().count() >= usize::from(code.needed())
+            };
+            (symbols.iter().all(is_genuine) && Half::BOTH.into_iter().all(has_enough)).then_some(chunk)
         });
         recognised.flatten().or_else(|| code.decode(symbols))
     }
@@ -283,13 +298,13 @@ impl Math for SharedMath {
 fn table<K: Eq + hash::Hash>(
     tables: &mut HashMap<K, SymbolTable>,
     key: K,
-    code: Code,
+    len: u16,
     most: usize,
 ) -> SymbolTable {
     if tables.len() > most {
         tables.clear();
     }
-    tables.entry(key).or_insert_with(|| Arc::new(Mutex::new(vec![None; code.length().into()]))).clone()
+    tables.entry(key).or_insert_with(|| Arc::new(Mutex::new(vec![None; len.into()]))).clone()
 }
 
 fn in_one_buffer(symbols: &[Symbol]) -> impl Iterator<Item = Bytes> {
@@ -299,8 +314,13 @@ fn in_one_buffer(symbols: &[Symbol]) -> impl Iterator<Item = Bytes> {
     (0..symbols.len()).map(move |at| buffer.slice(at * SYMBOL_SIZE..(at + 1) * SYMBOL_SIZE))
 }
 
+/// A symbol's place in a [`Subtraction`]. Both halves of one number may be held at once, but not beside the whole.
+fn slot(symbol: &Symbol) -> usize {
+    2 * usize::from(symbol.number) + usize::from(symbol.half == Some(Half::Second))
+}
+
 fn has_seen(seen: &[Option<Bytes>], symbol: &Symbol) -> bool {
-    seen[usize::from(symbol.number)].as_ref().is_some_and(|bytes| place(bytes) == place(&symbol.bytes))
+    seen[slot(symbol)].as_ref().is_some_and(|bytes| place(bytes) == place(&symbol.bytes))
 }
 
 /// Compares two buffers, without reading them if they are one and the same.

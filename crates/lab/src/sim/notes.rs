@@ -71,12 +71,17 @@ struct Traffic {
     since: Micros,
     messages_sent: u64,
     messages_heard: u64,
-    symbols_sent: u64,
+    /// Symbols are counted in halves.
+    halves_sent: u64,
     /// Of the last symbol sent.
     chunk: u64,
-    symbols_heard: u64,
+    halves_heard: u64,
     /// Those that were of a chunk which the boat had not decoded.
-    symbols_needed: u64,
+    halves_needed: u64,
+}
+
+fn halves(symbol: &driftnet_release::Symbol) -> u64 {
+    if symbol.half.is_some() { 1 } else { 2 }
 }
 
 impl Notebook {
@@ -86,9 +91,9 @@ impl Notebook {
     }
 
     pub fn sent(&mut self, frame: &Frame) {
-        match frame.body {
-            Body::Symbol(chunk, _) => {
-                self.traffic.symbols_sent += 1;
+        match &frame.body {
+            Body::Symbol(chunk, symbol) => {
+                self.traffic.halves_sent += halves(symbol);
                 self.traffic.chunk = chunk.number.into();
             }
             Body::Messages(_) => self.traffic.messages_sent += 1,
@@ -96,10 +101,10 @@ impl Notebook {
     }
 
     pub fn heard(&mut self, frame: &Frame) {
-        match frame.body {
-            Body::Symbol(chunk, _) => {
-                self.traffic.symbols_heard += 1;
-                self.traffic.symbols_needed += u64::from(!self.chunks.contains(&chunk));
+        match &frame.body {
+            Body::Symbol(chunk, symbol) => {
+                self.traffic.halves_heard += halves(symbol);
+                self.traffic.halves_needed += if self.chunks.contains(chunk) { 0 } else { halves(symbol) };
             }
             Body::Messages(_) => self.traffic.messages_heard += 1,
         }
@@ -143,11 +148,11 @@ impl Notebook {
                 ("micros", now - traffic.since),
                 ("messages_sent", traffic.messages_sent),
                 ("messages_heard", traffic.messages_heard),
-                ("symbols_sent", traffic.symbols_sent),
-                ("symbols_heard", traffic.symbols_heard),
-                ("symbols_needed", traffic.symbols_needed),
+                ("symbols_sent", traffic.halves_sent.div_ceil(2)),
+                ("symbols_heard", traffic.halves_heard.div_ceil(2)),
+                ("symbols_needed", traffic.halves_needed.div_ceil(2)),
             ];
-            let chunk = (traffic.symbols_sent > 0).then_some(("chunk", traffic.chunk));
+            let chunk = (traffic.halves_sent > 0).then_some(("chunk", traffic.chunk));
             self.write(now, Note::TRAFFIC, fields.into_iter().chain(chunk));
         }
     }

@@ -61,13 +61,18 @@ fn remembered_decoding_differs_from_real_decoding_in_nothing() {
     assert_eq!(symbols, Direct.encode(code, &chunk, 3..3 + code.needed()));
 
     let nearly = [&symbols[0].bytes[..SYMBOL_SIZE - 1], &[!symbols[0].bytes[SYMBOL_SIZE - 1]]].concat();
-    let beyond = Symbol { number: u16::MAX, xor: XorSet::NONE, bytes: symbols[0].bytes.clone() };
+    let beyond = Symbol { number: u16::MAX, xor: XorSet::NONE, half: None, bytes: symbols[0].bytes.clone() };
+    let halves = Half::BOTH.map(|half| symbols[0].only(half).unwrap());
     let firsts = [
         vec![symbols[0].clone()],
         vec![],
         vec![symbols[1].clone()],
         vec![beyond],
-        vec![Symbol { number: 3, xor: XorSet::NONE, bytes: nearly.into() }],
+        halves.to_vec(),
+        halves[..1].to_vec(),
+        vec![halves[0].clone(), halves[0].clone()],
+        vec![halves[0].clone(), Symbol { bytes: halves[0].bytes.clone(), ..halves[1].clone() }],
+        vec![Symbol { number: 3, xor: XorSet::NONE, half: None, bytes: nearly.into() }],
     ];
     for first in firsts {
         let given = [&first, &symbols[1..]].concat();
@@ -119,12 +124,19 @@ fn remembered_subtraction_differs_from_real_subtraction_in_nothing() {
         (&spoilt, [0, 1, 20], &other),
         (&spoilt, [0, 1, 20], &other),
     ] {
-        let symbol =
-            |(bytes, number): (&Bytes, u16)| Symbol { number, xor: XorSet::NONE, bytes: bytes.clone() };
-        let mut remembered: Vec<_> = bytes.iter().zip(numbers).map(symbol).collect();
-        let mut real = remembered.clone();
-        math.subtract(code, &[taken_out], &mut remembered, Hash::of(&wanted));
-        Direct.subtract(code, &[taken_out], &mut real, Hash::of(&wanted));
-        assert_eq!(remembered, real);
+        let symbol = |(bytes, number): (&Bytes, u16)| Symbol {
+            number,
+            xor: XorSet::NONE,
+            half: None,
+            bytes: bytes.clone(),
+        };
+        let whole: Vec<_> = bytes.iter().zip(numbers).map(symbol).collect();
+        let halves = whole.iter().flat_map(|it| Half::BOTH.map(|half| it.only(half).unwrap())).collect();
+        for mut remembered in [whole, halves] {
+            let mut real = remembered.clone();
+            math.subtract(code, &[taken_out], &mut remembered, Hash::of(&wanted));
+            Direct.subtract(code, &[taken_out], &mut real, Hash::of(&wanted));
+            assert_eq!(remembered, real);
+        }
     }
 }

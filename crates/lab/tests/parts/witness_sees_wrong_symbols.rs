@@ -4,7 +4,7 @@ use driftnet_node::{
     Frame,
     wire::{Body, ChunkId, stream_id},
 };
-use driftnet_release::{BoatId, Charter, Direct, Generation, Index, MemoryModel, Part, Secret, Symbol};
+use driftnet_release::{BoatId, Charter, Direct, Generation, Half, Index, MemoryModel, Part, Secret, Symbol};
 
 #[test]
 fn only_the_true_symbol_passes() {
@@ -40,6 +40,9 @@ fn only_the_true_symbol_passes() {
     let bad = Some(Happening::SentBad { version: 1 });
     assert_eq!(check(Part::Model, 0, repair.clone()), None);
     assert_eq!(check(Part::Model, 0, Symbol { number: 21, ..repair.clone() }), bad);
+    let first = repair.only(Half::First).unwrap();
+    assert_eq!(check(Part::Model, 0, first.clone()), None);
+    assert_eq!(check(Part::Model, 0, Symbol { half: Some(Half::Second), ..first }), bad);
     assert_eq!(check(Part::Model, 1, repair.clone()), bad);
     assert_eq!(check(Part::Delta, 0, repair), Some(Happening::SentBad { version: 0 }));
 }

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::{
-    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, RadioNumber, Rng, Time,
+    BoatId, ChunkId, ControlSlots, Half, MAX_DATAGRAM, Neighbours, Radio, RadioKind, RadioNumber, Rng, Time,
 };
 use driftnet_release::{Allowance, Symbol, Verified};
 
@@ -53,6 +53,8 @@ pub(crate) struct Egress {
     quiet_until: Time,
     /// Before this, talk that [can wait](Class::can_wait) is sent only if there are control slots.
     pub hushed_until: Time,
+    /// Whether each symbol goes as two frames. The floor's stay whole, so that they reach any station.
+    pub sends_halves: bool,
 }
 
 impl Egress {
@@ -75,6 +77,7 @@ impl Egress {
             paced: Paced::new(),
             quiet_until: Time::default(),
             hushed_until: Time::default(),
+            sends_halves: false,
         }
     }
 
@@ -132,8 +135,15 @@ impl Egress {
     ) {
         let now = cx.now;
         self.saw_symbol(now);
-        let datagram = cx.sealer.symbol(chunk, symbol, is_floor);
-        self.transmit(now, Class::Control, to, datagram);
+        let mut send = |egress: &mut Self, symbol: &Verified<Symbol>| {
+            egress.transmit(now, Class::Control, to, cx.sealer.symbol(chunk, symbol, is_floor));
+        };
+        if self.sends_halves && !is_floor {
+            let halves = Half::in_order(symbol.number).into_iter().filter_map(|it| symbol.verified_half(it));
+            halves.for_each(|half| send(self, &half));
+        } else {
+            send(self, symbol);
+        }
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.

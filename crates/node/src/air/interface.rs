@@ -76,6 +76,11 @@ impl Interface {
         self.egress.terms().spells(self.yielding.spells)
     }
 
+    /// An order's own spells have no room for halves.
+    pub fn may_send_halves(&self) -> bool {
+        self.yielding.all_take_halves && self.spells() == self.yielding.spells
+    }
+
     pub fn restraint(&self) -> Option<Restraint> {
         self.egress.terms().restraint()
     }

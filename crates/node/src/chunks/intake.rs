@@ -36,8 +36,8 @@ impl ChunkTable {
         }
     }
 
-    /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher. `place` is that of
-    /// the radio which heard the sender.
+    /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher. No honest
+    /// voucher names a half. `place` is that of the radio which heard the sender.
     pub fn handle_symbol(
         &mut self,
         cx: &mut Context,
@@ -52,7 +52,9 @@ impl ChunkTable {
         }
         if !self.is_verifying(cx.now) {
             self.take(cx.now, out, chunk, symbol, None)
-        } else if self.verifying.clears(cx, &interfaces[place], sender, chunk, symbol) {
+        } else if symbol.half.is_none()
+            && self.verifying.clears(cx, &interfaces[place], sender, chunk, symbol)
+        {
             self.take(cx.now, out, chunk, symbol, Some(sender))
         } else {
             None

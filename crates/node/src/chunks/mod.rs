@@ -4,6 +4,7 @@
 //!
 //! - On the way in: `intake`, `reassembly`, and `verifying` once a symbol has been wrong.
 //! - On the way out: `sending`, `encode_cache`, and `vouching` for a neighbour that is verifying.
+//! - `pairs`: how halves of symbols count for a strategy.
 //! - `priority` and `overtaking`: which streams to ask for now.
 //! - `stripes`: which chunks each radio favours.
 //! - `owners`: which release each stream's number means.
@@ -12,6 +13,7 @@ mod encode_cache;
 mod intake;
 mod overtaking;
 mod owners;
+mod pairs;
 mod priority;
 mod reassembly;
 mod resends;

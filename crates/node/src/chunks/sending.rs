@@ -10,7 +10,7 @@ use driftnet_transfer::{
     self as transfer, Air, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, Stripe, SymbolId,
 };
 
-use super::{ChunkTable, encode_cache::EncodeCache, stripes::Stripes, vouching::Vouching};
+use super::{ChunkTable, encode_cache::EncodeCache, pairs::Pairs, stripes::Stripes, vouching::Vouching};
 use crate::{
     air::{Class, Egress, Interface},
     context::Context,
@@ -24,6 +24,7 @@ pub(crate) struct Transfer {
     pub counters: Counters,
     pub vouching: Vouching,
     pub stripes: Stripes,
+    pub pairs: Pairs,
     /// The strategy has a generator of its own, so that a change to the strategy does not alter what the rest of the
     /// node draws.
     rng: Rng,
@@ -31,7 +32,7 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     pub fn new(strategy: Box<dyn Strategy>, vouching: Vouching, stripes: Stripes, rng: Rng) -> Self {
-        Self { strategy, counters: Counters::default(), vouching, stripes, rng }
+        Self { strategy, counters: Counters::default(), vouching, stripes, pairs: Pairs::default(), rng }
     }
 
     pub fn handle(
@@ -65,10 +66,12 @@ impl Transfer {
         (table, cache): (&mut ChunkTable, &mut EncodeCache),
         call: impl FnOnce(&mut dyn Strategy, &mut transfer::Context),
     ) {
-        let Self { strategy, counters, vouching, stripes, rng } = self;
+        let Self { strategy, counters, vouching, stripes, rng, .. } = self;
         let position = cx.position();
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
         let (now, id, wall_clock_lead) = (cx.now, cx.id, cx.wall_clock_lead);
+        // A neighbour that is verifying takes only whole symbols, since only those are vouched for.
+        interface.egress.sends_halves = interface.may_send_halves() && !vouching.is_asked(now);
         let (spells, restraint) = (interface.spells(), interface.restraint());
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };

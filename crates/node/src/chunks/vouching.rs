@@ -41,6 +41,10 @@ impl Vouching {
         self.until = now + VOUCHING_PERIOD;
     }
 
+    pub fn is_asked(&self, now: Time) -> bool {
+        now < self.until
+    }
+
     /// Call just before sending the symbol. Returns the voucher that must go first, if one is due.
     pub(super) fn voucher_before(
         &mut self,
@@ -50,7 +54,7 @@ impl Vouching {
         SymbolId { chunk, xor, number, .. }: SymbolId,
     ) -> Option<Message> {
         let run = (to, chunk, xor);
-        if now >= self.until {
+        if !self.is_asked(now) {
             return None;
         }
         // A run that goes back has begun again, perhaps because its voucher was lost.

@@ -50,9 +50,11 @@ impl Node {
                 let Self { cx, interfaces, out, table, .. } = self;
                 interfaces[place].egress.saw_symbol(now);
                 let of = table.handle_symbol(cx, interfaces, out, (place, from), *chunk, symbol);
-                let (xor, number, is_floor) = (symbol.xor, symbol.number, frame.is_floor);
-                let symbol = SymbolId { chunk: *chunk, xor, number, is_floor };
-                self.tell_strategy(place, Input::Symbol { from, symbol, of });
+                if symbol.half.is_none() || self.transfers[place].pairs.hear(from) {
+                    let (xor, number, is_floor) = (symbol.xor, symbol.number, frame.is_floor);
+                    let symbol = SymbolId { chunk: *chunk, xor, number, is_floor };
+                    self.tell_strategy(place, Input::Symbol { from, symbol, of });
+                }
             }
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
                 self.handle_messages(place, frame, messages)

@@ -8,7 +8,7 @@
 use aes_gcm_siv::{AeadInOut, Nonce};
 use bytes::{Buf, BufMut, Bytes};
 use driftnet_base::RadioNumber;
-use driftnet_release::{BoatId, Generation, SYMBOL_SIZE, Symbol, Verified};
+use driftnet_release::{BoatId, Generation, HALF_SIZE, Half, SYMBOL_SIZE, Symbol, Verified};
 
 use super::{ChunkId, Keyring, MAX_DATAGRAM, Message, StreamId, keyring::Seal};
 
@@ -22,6 +22,8 @@ const KEY_MASK: u8 = (1 << KEY_BITS) - 1;
 const SYMBOL: u8 = 0;
 const MESSAGES: u8 = 1;
 const FLOOR_SYMBOL: u8 = 2;
+const FIRST_HALF: u8 = 3;
+const SECOND_HALF: u8 = 4;
 
 /// A frame from inside the fleet. Any member could have sent it, under any name.
 #[derive(Clone, Debug, PartialEq)]
@@ -77,6 +79,7 @@ impl Body {
     /// About how long the datagram was.
     pub fn datagram_size(&self) -> usize {
         match self {
+            Self::Symbol(_, Symbol { half: Some(_), .. }) => Half::DATAGRAM,
             Self::Symbol(..) => MAX_DATAGRAM,
             Self::Messages(messages) => size(messages),
         }
@@ -84,15 +87,9 @@ impl Body {
 
     pub fn parse(mut bytes: impl Buf) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
-            SYMBOL | FLOOR_SYMBOL => {
-                let stream = StreamId(bytes.try_get_u32_le().ok()?);
-                let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
-                let number = bytes.try_get_u16_le().ok()?;
-                let distances = bytes.copy_to_bytes(bytes.remaining().checked_sub(SYMBOL_SIZE)?);
-                let xor =
-                    distances.iter().map(|&by| chunk.number.wrapping_add_signed((by as i8).into())).collect();
-                Some(Self::Symbol(chunk, Symbol { number, xor, bytes: bytes.copy_to_bytes(SYMBOL_SIZE) }))
-            }
+            SYMBOL | FLOOR_SYMBOL => Self::parse_symbol(bytes, None),
+            FIRST_HALF => Self::parse_symbol(bytes, Some(Half::First)),
+            SECOND_HALF => Self::parse_symbol(bytes, Some(Half::Second)),
             MESSAGES => {
                 let bytes = bytes.copy_to_bytes(bytes.remaining());
                 let (mut rest, mut messages) = (&bytes[..], Vec::new());
@@ -106,6 +103,16 @@ impl Body {
             }
             _ => None,
         }
+    }
+
+    fn parse_symbol(mut bytes: impl Buf, half: Option<Half>) -> Option<Self> {
+        let stream = StreamId(bytes.try_get_u32_le().ok()?);
+        let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
+        let number = bytes.try_get_u16_le().ok()?;
+        let size = if half.is_some() { HALF_SIZE } else { SYMBOL_SIZE };
+        let distances = bytes.copy_to_bytes(bytes.remaining().checked_sub(size)?);
+        let xor = distances.iter().map(|&by| chunk.number.wrapping_add_signed((by as i8).into())).collect();
+        Some(Self::Symbol(chunk, Symbol { number, xor, half, bytes: bytes.copy_to_bytes(size) }))
     }
 }
 
@@ -134,7 +141,12 @@ impl Sealer {
     }
 
     pub fn symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>, is_floor: bool) -> Unsealed {
-        let mut frame = self.begin(if is_floor { FLOOR_SYMBOL } else { SYMBOL });
+        let mut frame = self.begin(match symbol.half {
+            Some(Half::First) => FIRST_HALF,
+            Some(Half::Second) => SECOND_HALF,
+            None if is_floor => FLOOR_SYMBOL,
+            None => SYMBOL,
+        });
         frame.put_u32_le(chunk.stream.0);
         frame.put_u16_le(chunk.number);
         frame.put_u16_le(symbol.number);

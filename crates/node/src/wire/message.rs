@@ -188,7 +188,9 @@ pub struct PassedOrder {
     pub left_s: Option<u32>,
 }
 
-fn unless_at_the_end<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option<u32>, D::Error> {
+pub(super) fn unless_at_the_end<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(input).unwrap_or(None))
 }
 

@@ -3,12 +3,18 @@
 use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
+use super::message::unless_at_the_end;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TrafficWord {
     /// The air that the sender's own host takes, in ten-thousandths.
     pub own_load: u16,
     pub gates: Gates,
     pub sightings: Vec<Sighting>,
+    /// Present if the sender reads [halves](driftnet_base::Half) of symbols, and finds that they pay. Releases up to 0.4.0
+    /// end the message before this.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_at_the_end")]
+    pub takes_halves: Option<()>,
 }
 
 /// How far from a station every gate is known to work.

@@ -56,7 +56,12 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
     let envelope = || Envelope { priority: Priority::Urgent, report: vec![7; 200].into() };
     let message = match dice.u8(..20) {
         10.. => any_kind(dice, stream),
-        0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), xor: XorSet::NONE, bytes }),
+        0 => {
+            return Body::Symbol(
+                chunk,
+                Symbol { number: dice.u16(..32), xor: XorSet::NONE, half: None, bytes },
+            );
+        }
         1 => Message::Hello(Digest(dice.u64(..))),
         2 => Message::Inventory((0..170).map(|_| RecordTag(dice.u64(..))).collect()),
         3 => Message::Piece(Piece {
@@ -83,7 +88,7 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
         })
         .into(),
         8 => {
-            let symbol = Symbol { number: 0, xor: XorSet::NONE, bytes };
+            let symbol = Symbol { number: 0, xor: XorSet::NONE, half: None, bytes };
             Message::Voucher(vec![driftnet_release::Fingerprint::of(stream.0, 0, &symbol); 175])
         }
         _ => {

@@ -73,7 +73,7 @@ fn beacon_with_a_change() -> Beacon {
 
 fn messages() -> Vec<(&'static str, Message)> {
     let talk = [tdma::Message::TimeBatch { last: 39 }.into()];
-    let symbol = Symbol { number: 5, xor: XorSet::NONE, bytes: "symbol".into() };
+    let symbol = Symbol { number: 5, xor: XorSet::NONE, half: None, bytes: "symbol".into() };
     let orders = vec![unicast::Order { chunk: 130, first: 20, missing: 5 }];
     let receipt =
         unicast::Receipt { stream: STREAM, serial: 300, echo: Some(9), latest: Some((130, 24)), orders };
@@ -218,6 +218,16 @@ fn messages() -> Vec<(&'static str, Message)> {
                     is_early: false,
                     lasts_s: 200,
                 }],
+                takes_halves: None,
+            }),
+        ),
+        (
+            "other_traffic_with_halves",
+            Message::OtherTraffic(TrafficWord {
+                own_load: 300,
+                gates: Gates::None,
+                sightings: Vec::new(),
+                takes_halves: Some(()),
             }),
         ),
         ("air_order", Message::AirOrder(PassedOrder { signed: "order".into(), lease_s: 600, left_s: None })),
@@ -252,12 +262,20 @@ fn frames_of_messages_and_of_repair_symbols() {
     });
     let encode = |xor, others| chunks[0].encode(Code::new(3000, 2), 5..6, xor, others, &Direct).remove(0);
     let (plain, coded) = (encode(XorSet::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
+    let [first, second] =
+        [plain.verified_half(Half::First), coded.verified_half(Half::Second)].map(Option::unwrap);
     let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
     let frames = [
         ("hello and inventory", sealer.messages(&gossip).seal(), Body::Messages(gossip)),
         ("symbol 5", sealer.symbol(CHUNK, &plain, false).seal(), body(&plain)),
         ("symbol 5 with two chunks XORed in", sealer.symbol(CHUNK, &coded, false).seal(), body(&coded)),
         ("symbol 5 from the floor", sealer.symbol(CHUNK, &plain, true).seal(), body(&plain)),
+        ("first half of symbol 5", sealer.symbol(CHUNK, &first, false).seal(), body(&first)),
+        (
+            "second half of symbol 5 with two chunks XORed in",
+            sealer.symbol(CHUNK, &second, false).seal(),
+            body(&second),
+        ),
     ];
     let opened = frames.map(|(name, datagram, body)| {
         assert_eq!(Frame::open(&keyring, &datagram).unwrap().body, body);

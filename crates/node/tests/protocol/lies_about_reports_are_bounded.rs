@@ -118,7 +118,8 @@ fn taken(batch: &Batch, count: u8) -> Message {
 }
 
 fn symbol(line: &mut Line, _: &[Batch]) {
-    let symbol = Symbol { number: 0, xor: Default::default(), bytes: vec![0; SYMBOL_SIZE].into() };
+    let symbol =
+        Symbol { number: 0, xor: Default::default(), half: None, bytes: vec![0; SYMBOL_SIZE].into() };
     line.bench.receive(LIAR, Body::Symbol(ChunkId { stream: StreamId(0), number: 0 }, symbol));
 }
 

@@ -17,6 +17,7 @@ mod a_boat_that_has_just_started_asks_first;
 mod a_boat_that_is_not_heard_learns_every_rollback;
 mod a_boat_that_missed_changes_of_keys_catches_up_first;
 mod a_capped_crowd_does_not_all_speak_at_once;
+mod a_chunk_needs_enough_of_each_half;
 mod a_crowd_does_not_hold_up_a_rollback;
 mod a_delta_of_a_later_format_is_done_without;
 mod a_diagnosis_takes_little_air;

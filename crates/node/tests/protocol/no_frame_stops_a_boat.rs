@@ -152,7 +152,7 @@ fn symbol(dice: &mut Rng, streams: &[StreamId]) -> Body {
     let mut number = || if dice.bool() { 0 } else { dice.u16(..) >> dice.u8(..16) };
     let (chunk, number) = (number(), number());
     let chunk = ChunkId { stream: streams[dice.usize(..streams.len())], number: chunk };
-    Body::Symbol(chunk, Symbol { number, xor: XorSet::NONE, bytes: vec![7; SYMBOL_SIZE].into() })
+    Body::Symbol(chunk, Symbol { number, xor: XorSet::NONE, half: None, bytes: vec![7; SYMBOL_SIZE].into() })
 }
 
 /// How many kinds of message there are: in the largest of the strategies' protocols, or outside them.

@@ -355,7 +355,7 @@ fn endless_data_is_cut_off_at_its_signed_length() {
     bench.pass(1);
     let stream = stream_id(second.release.id(), Part::Delta);
     for number in second.release.layout(Part::Delta).chunks()..=u16::MAX {
-        let symbol = Symbol { number: 0, xor: XorSet::NONE, bytes: vec![0; SYMBOL_SIZE].into() };
+        let symbol = Symbol { number: 0, xor: XorSet::NONE, half: None, bytes: vec![0; SYMBOL_SIZE].into() };
         bench.receive(BoatId(3), Body::Symbol(ChunkId { stream, number }, symbol));
     }
     assert!(!bench.run_job(Lane::Chunks));

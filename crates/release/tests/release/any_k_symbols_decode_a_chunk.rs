@@ -22,6 +22,22 @@ proptest! {
     }
 
     #[test]
+    fn any_k_of_each_half_decode_beside_whole_symbols(len in 1..80_000usize, whole in 0..=4usize, seed: u8) {
+        let (chunk, code, mut symbols) = coded(len, 3);
+        let mut shuffle = |salt: u8, skipped: usize| {
+            symbols[skipped..].sort_by_cached_key(|it| Hash::of(&[[seed, salt], it.number.to_le_bytes()].concat()));
+            symbols[skipped..].to_vec()
+        };
+        let (k, whole) = (usize::from(code.needed()), usize::from(code.needed()) * whole / 5);
+        let mut given = shuffle(2, 0)[..whole].to_vec();
+        for half in Half::BOTH {
+            given.extend(shuffle(half as u8, whole)[..k - whole].iter().flat_map(|it| it.only(half)));
+        }
+        prop_assert_eq!(code.decode(&given), Some(chunk.into()));
+        prop_assert_eq!(code.decode(&given[..given.len() - 1]), None);
+    }
+
+    #[test]
     fn a_symbol_does_not_depend_on_which_others_were_asked_for(len in 1..80_000usize, a: u16, b: u16) {
         let (chunk, code, symbols) = coded(len, 3);
         let [a, b] = [a, b].map(|end| end % (code.length() + 1));
@@ -42,10 +58,12 @@ fn one_bad_symbol_is_an_error() {
     let good = &symbols[3..][..usize::from(code.needed())];
     let decode = |symbols: &[Symbol]| Chunk::decode(symbols, code, Hash::of(&chunk), &Direct);
     assert!(decode(good).is_ok());
-    let wrong = Symbol { number: good[0].number, xor: XorSet::NONE, bytes: noise(2, SYMBOL_SIZE).into() };
-    let short = Symbol { number: good[0].number, xor: XorSet::NONE, bytes: Bytes::new() };
-    let beyond = Symbol { number: u16::MAX, xor: XorSet::NONE, bytes: good[0].bytes.clone() };
-    for bad in [wrong, short, beyond, good[1].clone()] {
+    let wrong =
+        Symbol { number: good[0].number, xor: XorSet::NONE, half: None, bytes: noise(2, SYMBOL_SIZE).into() };
+    let short = Symbol { number: good[0].number, xor: XorSet::NONE, half: None, bytes: Bytes::new() };
+    let beyond = Symbol { number: u16::MAX, xor: XorSet::NONE, half: None, bytes: good[0].bytes.clone() };
+    let mislabelled = Symbol { half: Some(Half::First), ..good[0].clone() };
+    for bad in [wrong, short, mislabelled, beyond, good[1].clone()] {
         assert_eq!(decode(&[&[bad], &good[1..]].concat()), Err(BadChunk));
     }
 }

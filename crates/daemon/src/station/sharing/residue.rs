@@ -1,14 +1,14 @@
 //! Finds other traffic in one direction of an interface, as what is left of its totals once Driftnet's frames are taken off.
 //!
 //! The two do not match. A frame counts as Driftnet's when the socket takes it, and on the interface only when it leaves the
-//! queue, if the kernel does not drop it. But nearly all such frames are symbols, which have one length, and any others in
-//! the queue are the latest. So each reading is explained as some of those missing, and the least other traffic that makes
+//! queue, if the kernel does not drop it. But nearly all such frames are symbols, or halves of them, which have one length, and any
+//! others in the queue are the latest. So each reading is explained as some of those missing, and the least other traffic that makes
 //! both the frames and the bytes add up.
 
-use std::ops::{Add, Sub};
+use std::ops::{Add, RangeInclusive, Sub};
 
 use driftnet_node::wire::MAX_DATAGRAM;
-use driftnet_release::XorSet;
+use driftnet_release::{Half, XorSet};
 
 const LINK_HEADER: i64 = 14;
 /// IPv4 and UDP.
@@ -23,6 +23,7 @@ const LEAST_BEYOND_ARP: u64 = 12;
 const TALK_KEPT: usize = 8;
 /// A symbol has a byte more for each chunk that is XORed into it.
 const SHORTEST_SYMBOL: usize = MAX_DATAGRAM - XorSet::MAX;
+const HALVES: RangeInclusive<usize> = Half::DATAGRAM - XorSet::MAX..=Half::DATAGRAM;
 /// What is still missing after this many readings has been dropped, and is no longer waited for.
 const FORGIVEN_AFTER: u32 = 30;
 
@@ -115,7 +116,7 @@ impl Datagrams {
     pub fn add(&mut self, len: usize, mtu: Option<usize>) {
         let amount = Amount::of_datagram(len, mtu);
         self.total.add(amount);
-        if len >= SHORTEST_SYMBOL {
+        if len >= SHORTEST_SYMBOL || HALVES.contains(&len) {
             self.last_symbol = amount;
         } else {
             self.last_talk.rotate_right(1);
@@ -312,6 +313,17 @@ mod tests {
         let mut interface = Interface::new();
         for (second, sent) in (1..).zip([158, 159, 140, 175].repeat(30)) {
             assert_eq!(interface.second(160, sent, &[63]), Amount { frames: second, bytes: 49 * second });
+        }
+    }
+
+    #[test]
+    fn halves_that_wait_or_are_dropped_are_no_traffic_and_hide_none() {
+        let mut interface = Interface::new();
+        interface.second(160, 160, &[]);
+        for (second, sent) in (1..).zip([158, 159, 140, 175].repeat(30)) {
+            (0..160).for_each(|_| interface.own.add(750, None));
+            (0..sent).for_each(|_| interface.all.add_frame(792));
+            assert_eq!(interface.second(0, 0, &[63]), Amount { frames: second, bytes: 49 * second });
         }
     }
 

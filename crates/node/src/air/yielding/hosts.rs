@@ -1,4 +1,5 @@
-//! What each neighbour has said of its own host: how much air that takes, and whether its gate works.
+//! What each neighbour has said of its own host: how much air that takes, whether its gate works, and whether it
+//! takes halves of symbols.
 
 use driftnet_base::{BoatId, BoatMap, Neighbours, Time};
 
@@ -18,14 +19,20 @@ struct Host {
     load: u16,
     gates: Gates,
     heard_at: Time,
+    /// Since when it has spoken without saying that it takes halves.
+    without_halves_since: Option<Time>,
 }
 
 impl Hosts {
     /// A station that has nothing to say, or is too old to, greets with no `word`. It has no gate.
     pub fn hear(&mut self, now: Time, from: BoatId, word: Option<&TrafficWord>) {
         let (load, gates) = word.map_or((0, Gates::None), |it| (it.own_load, it.gates));
+        let without_halves_since = match word.and_then(|it| it.takes_halves) {
+            Some(()) => None,
+            None => self.0.get(from).and_then(|host| host.without_halves_since).or(Some(now)),
+        };
         if self.0.len() < MOST_HOSTS || self.0.contains(from) {
-            self.0.insert(from, Host { load, gates, heard_at: now });
+            self.0.insert(from, Host { load, gates, heard_at: now, without_halves_since });
         }
     }
 
@@ -49,6 +56,12 @@ impl Hosts {
             |host: &&Host| host.gates == Gates::None || now - host.heard_at < timers::GATES_BEYOND_LIFETIME;
         let hosts = self.0.iter().map(|(_, host)| host);
         hosts.filter(counts).map(|host| host.gates).min().unwrap_or(Gates::AllInRange)
+    }
+
+    /// A station that has just started has yet to hear of the traffic, and gets the benefit of the doubt.
+    pub fn all_take_halves(&self) -> bool {
+        let is_new = |host: &Host, since| host.heard_at - since < timers::HALVES_PRESUMED;
+        self.0.iter().all(|(_, host)| host.without_halves_since.is_none_or(|since| is_new(host, since)))
     }
 
     /// Whether some neighbour may have a neighbour that sends long spells.

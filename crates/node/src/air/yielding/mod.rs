@@ -5,12 +5,14 @@
 //! - `sightings`: who has seen steady traffic, anywhere in the fleet.
 //! - `policy`: the [`Spells`] that follow, which the transfer keeps to.
 //! - `gated`: the longer spells of a station among gates.
+//! - `halves`: where short spells send each symbol as two frames.
 //!
 //! Invariants:
 //! - A station that knows of no other traffic and has no gate says nothing, and throws no dice.
 //! - No word makes a station take more air than it would in silence, or less than the least cap's share.
 
 mod gated;
+mod halves;
 mod hosts;
 mod policy;
 mod sensor;
@@ -82,6 +84,9 @@ pub(crate) struct Yielding {
     pub spells: Option<Spells>,
     /// The long spells that stations within two hops may be sending.
     gated_spells: Option<Spells>,
+    /// Whether halves pay beside this traffic, and whether the spells have room for them and every neighbour says so too.
+    takes_halves: bool,
+    pub all_take_halves: bool,
     pub status: YieldStatus,
     news: Option<News>,
 }
@@ -125,6 +130,8 @@ impl Yielding {
             gates: Gates::None,
             spells: None,
             gated_spells: None,
+            takes_halves: false,
+            all_take_halves: false,
             status: NOT_YIELDING,
             news: None,
         }
@@ -178,6 +185,7 @@ impl Yielding {
             own_load: (self.reading.sent * LOAD_PARTS).round() as u16,
             gates: self.gates,
             sightings: self.sightings.tell(now),
+            takes_halves: self.takes_halves.then_some(()),
         };
         (word.gates > Gates::None || !word.sightings.is_empty()).then_some(Message::OtherTraffic(word))
     }
@@ -257,6 +265,7 @@ impl Yielding {
         };
         let Some(heaviest) = self.sightings.heaviest() else {
             (self.spells, self.gated_spells) = (None, None);
+            (self.takes_halves, self.all_take_halves) = (false, false);
             return self.status = YieldStatus { own_load, ..NOT_YIELDING };
         };
         let (told, relayed) = (f64::from(heaviest.percent) / 100.0, self.sightings.relayed());
@@ -272,8 +281,14 @@ impl Yielding {
         self.gated_spells =
             gated::spells(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
-        let spells = long
-            .unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest()));
+        let short = policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest());
+        // Relayed traffic is heavy only near shore, and halves would slow all the rest.
+        let halved =
+            halves::spells(short, &self.radio, load, self.sightings.longest()).filter(|_| relayed.is_none());
+        self.takes_halves = halved.is_some();
+        self.all_take_halves = self.takes_halves && long.is_none() && self.hosts.all_take_halves();
+        // The period is the same whatever the neighbours take, so that all senders rest together.
+        let spells = long.or(halved).unwrap_or(short);
         self.spells = Some(spells);
         self.status = YieldStatus {
             own_load,
@@ -327,7 +342,12 @@ mod tests {
             is_early: false,
             lasts_s: 200,
         };
-        Message::OtherTraffic(TrafficWord { own_load: 0, gates, sightings: vec![sighting] })
+        Message::OtherTraffic(TrafficWord {
+            own_load: 0,
+            gates,
+            sightings: vec![sighting],
+            takes_halves: None,
+        })
     }
 
     /// A station with a working gate, after two neighbours have said these things.

@@ -31,6 +31,8 @@ pub(super) const NEWS_SPREAD: Duration = millis(500);
 pub(super) const GOOD_NEWS_SPREAD: Duration = seconds(8);
 /// A neighbour's word on the gates beyond it counts for this long. Any delegate repeats it in each round.
 pub(super) const GATES_BEYOND_LIFETIME: Duration = seconds(60);
+/// A neighbour is taken to read halves until it has gone on for this long without saying so.
+pub(super) const HALVES_PRESUMED: Duration = seconds(15);
 /// This station's gate counts as working for this long after the host has said so.
 pub(super) const GATE_LIFETIME: Duration = seconds(5);
 /// How far ahead the rests are foretold.
