@@ -55,7 +55,7 @@ So halves begin at a load of 12%, and never beside relayed traffic. The rule is 
 take half of the load, their frames come at random, and halves must gain 6% on that reckoning. It gives 8% at 500 kbps, and no load at 11 Mbps or beside full frames.
 Only 2 Mbps and frames of 200 bytes were used to fit it.
 
-We also let each sender choose by the load in its own range, within the old period. It left out one symbol in 13 to keep the share.
+We also let [each sender choose](940-each-sender-chooses.patch), in a patch for 316a2ae5, by the load in its own range, within the old period. It left out one symbol in 13 to keep the share.
 That took 1,052 s at `even` 10%, against 990 for the fleet's choice, and 749 at `local` 10%, against 728 with no halves. Without leaving any out it took 1,161 and 736.
 
 Thirds were not built. They cost 16% more air. By the same reckoning they tie with halves at 10%, and gain 5% on them at 20%, where control's limits are missed anyway.
