@@ -122,9 +122,7 @@ fn a_paused_version_gets_its_stage_back_once_it_is_resumed() {
     assert!(stages(&shore) == before && !is_alerted(&shore));
 }
 
-/// A known bug: see journal/bugs/40.10-a-paused-version-is-not-recalled-after-a-rotation.md.
 #[test]
-#[should_panic(expected = "it is not recalled")]
 fn and_is_recalled_meanwhile_if_it_falls_sick() {
     let mut sea = Sea::rolling_out(gated(&[25.0, 100.0]));
     sea.sail(6 * MINUTE, well);

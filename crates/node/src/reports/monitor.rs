@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, BoatMap, Time};
 use driftnet_release::{
-    BitSet, Health, Part, Release, ReleaseId, Stage, SteppedBack, Version,
+    BitSet, Epoch, Health, Part, Release, ReleaseId, Stage, SteppedBack, Version,
     verdict::{self, Logbook, StepBack},
 };
 use driftnet_store::Contents;
@@ -132,6 +132,10 @@ impl Monitor {
         let staged = Staged::followed(ledger, self.boat, &own);
         let stages: Vec<_> = staged.iter().map(Staged::for_verdict).collect();
         let versions = staged.iter().map(|it| it.release.version.0.into());
+        if ledger.trust().epoch() > Epoch::FIRST {
+            let standing = ledger.releases().into_iter().flat_map(|release| ledger.stages(release));
+            self.logbook.note_standing(standing.map(|it| it.plan.signed_at));
+        }
         self.logbook.follow(now, &Vec::from_iter(versions.zip(stages.iter().map(Vec::as_slice))));
         self.step_back.follow(staged.iter().map(|it| (it.release.version.0, it.plan_for(self.boat))));
         let turns = stages.iter().map(|stages| verdict::turn(stages, self.boat));

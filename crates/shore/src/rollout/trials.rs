@@ -298,7 +298,7 @@ fn is_a_matter_of_odds(answer: &verdict::Finding) -> bool {
 }
 
 /// The versions that a boat runs, or has stepped back from.
-fn versions_in_use(report: &Report) -> impl Iterator<Item = Version> {
+pub(super) fn versions_in_use(report: &Report) -> impl Iterator<Item = Version> {
     let running = report.state.running.or(report.health.last_ran);
     running.into_iter().chain(report.health.stepped_back.map(|it| it.from))
 }

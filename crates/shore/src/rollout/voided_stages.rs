@@ -5,9 +5,9 @@
 //! `revoke shore`, since the thief of one shore could write in the log of all.
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, Content, Record, RecordId, Release, Stage, Version};
+use driftnet_release::{BoatId, Content, Record, RecordId, Release, Report, Stage, Version};
 
-use super::{Judging, stage_to_retry};
+use super::{Judging, stage_to_retry, trials::versions_in_use};
 use crate::{
     context::{Context, TrackFacts},
     findings::Alert,
@@ -19,7 +19,7 @@ impl Judging {
     /// The voided stage to sign again next, with the name of its record. Call only once shore has met a boat.
     pub fn stage_to_repeat(&mut self, track: TrackFacts) -> Option<(RecordId, Stage)> {
         self.repeats.retain(|_, until| track.cx.now < *until);
-        let due = voided_stages(track).find(|(_, stage)| self.may_repeat(track, stage.version));
+        let due = voided_stages(track).find(|(_, stage)| self.may_repeat(track, stage));
         due.filter(|(id, _)| !self.repeats.contains_key(id))
     }
 
@@ -29,23 +29,32 @@ impl Judging {
 
     /// The alert about a voided stage that shore is not about to sign again.
     pub fn voided_stage(&self, track: TrackFacts, has_met_a_boat: bool) -> Option<Alert> {
-        let voided = Vec::from_iter(voided_stages(track).map(|(_, stage)| stage.version));
-        let waiting = voided
-            .iter()
-            .copied()
-            .filter(|&version| !(has_met_a_boat && self.may_repeat(track, version)))
-            .max();
-        waiting
-            .or_else(|| narrowed(track).filter(|version| !voided.contains(version)))
-            .map(Alert::StageVoided)
+        let voided = Vec::from_iter(voided_stages(track).map(|(_, stage)| stage));
+        let waiting = voided.iter().filter(|stage| !(has_met_a_boat && self.may_repeat(track, stage)));
+        let narrowed = || narrowed(track).filter(|&version| voided.iter().all(|it| it.version != version));
+        waiting.map(|stage| stage.version).max().or_else(narrowed).map(Alert::StageVoided)
     }
 
-    /// Whoever has paused a version wants no more boats to get it.
-    fn may_repeat(&self, track: TrackFacts, version: Version) -> bool {
+    /// A pause may have kept a stage off the air, and a repeat would send it. But shore judges only staged boats, and must
+    /// not lose sight of any that has taken the version.
+    fn may_repeat(&self, track: TrackFacts, stage: &Stage) -> bool {
         !track.cx.lacks_rollout_key()
-            && !track.state.steering.is_paused(version)
-            && self.check_not_sick(track, version).is_ok()
+            && (!track.state.steering.is_paused(stage.version) || has_been_acted_on(track, stage))
+            && self.check_not_sick(track, stage.version).is_ok()
     }
+}
+
+/// Whether some boat has taken the version by this voided stage, or by a later one, which includes it.
+fn has_been_acted_on(track: TrackFacts, stage: &Stage) -> bool {
+    let Ok(release) = track.ledger.live_release(stage.version) else { return false };
+    let voided = voided_stages(track).map(|(_, it)| it).filter(|it| it.release == stage.release);
+    let all = Vec::from_iter(voided.chain(track.ledger.stages(release).iter().cloned()));
+    let staged_at =
+        |boat| all.iter().filter(|it| it.retry == 0 && it.includes(boat)).map(|it| it.plan.signed_at).min();
+    let has_taken_it = |report: &Report| versions_in_use(report).any(|it| it == stage.version);
+    let roster = track.roster();
+    let mut takers = roster.boats.iter().filter(|it| track.reports.report(it.id).is_some_and(has_taken_it));
+    stage.retry == 0 && takers.any(|it| staged_at(it.id) >= Some(stage.plan.signed_at))
 }
 
 /// Oldest first, and then the orders to boats that are staged.

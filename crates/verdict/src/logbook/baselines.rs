@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use driftnet_base::Time;
 
-use super::{Logbook, role::Staging, saved::Baseline};
+use super::{Logbook, role::Staging, saved::Baseline, voided::voided};
 use crate::{
     Clock, Metric,
     constants::{FEWEST_IN_A_BASELINE, SLOTS, STEADY_GAIN, UNJUDGED_S, WINDOW_SLOTS},
@@ -23,14 +23,19 @@ impl Logbook {
         let known = std::mem::take(&mut self.saved.baselines);
         let find = |stage| known.iter().find(|it| it.stage == stage).cloned();
         let open = |signed_at| Baseline::open(signed_at, self.clock.at(now), self.has_faults(now));
-        let kept = |&signed_at: &Clock| find(Tag::of_stage(signed_at)).unwrap_or_else(|| open(signed_at));
+        let kept = |&signed_at: &Clock| {
+            let old =
+                find(Tag::of_stage(signed_at)).or_else(|| self.inherited_baseline(now, signed_at, &known));
+            old.unwrap_or_else(|| open(signed_at))
+        };
         let usual = self.role.uncompared.and_then(|signed_at| match find(Tag::of_stage(signed_at)) {
             Some(_) => find(Tag::of_usual(signed_at)),
             None => self.usual(now, signed_at),
         });
         let firsts =
             self.role.baselines.iter().take(MOST_BASELINES - seconds.len() - usize::from(usual.is_some()));
-        self.saved.baselines = firsts.map(kept).chain(usual).chain(seconds).collect();
+        self.saved.baselines =
+            firsts.map(kept).chain(usual).chain(seconds).chain(voided(&known).cloned()).collect();
         self.has_changed |= known != self.saved.baselines;
         self.fill_baselines(now);
     }

@@ -48,6 +48,8 @@ impl Logbook {
             let is_spared = ahead
                 .iter()
                 .any(|it| it.put_off() == stage || it.stages.contains(&stage) && Some(it.version) != tried);
+            // A voided stage may be the boat's own, of a release that it has yet to try.
+            let is_spared = is_spared || baseline.is_voided && baseline.version >= self.saved.version;
             baseline.crashes = baseline.crashes.saturating_add((!is_spared).into());
         }
         self.has_changed = true;

@@ -16,6 +16,7 @@ mod samples;
 mod saved;
 mod usual;
 mod voice;
+mod voided;
 
 use std::{ops::Range, time::Duration};
 
@@ -167,6 +168,7 @@ impl Logbook {
             self.said = self.levels(now);
         }
         if let Some(left) = left {
+            self.forget_voided_before(left.version);
             self.review_baselines(version, had_faults);
             self.samples.forget_usual();
             let resumed = self.saved.past.switch(left, version);
@@ -278,7 +280,7 @@ impl Logbook {
         let may_come = self.sample_every.is_some_and(|every| {
             is_loading || is_catching_up || self.is_booting(now) || now < self.settled_at() + runs * every
         });
-        may_come && self.saved.baselines.iter().any(|it| it.is_open && is_thin(it))
+        may_come && self.standing_baselines().any(|it| it.is_open && is_thin(it))
     }
 
     /// Whether some metric is a drop worse than before the boat was staged.
@@ -311,7 +313,7 @@ impl Logbook {
     }
 
     pub fn measurements(&self, now: Time) -> Measurements {
-        let baselines = &self.saved.baselines;
+        let baselines = Vec::from_iter(self.standing_baselines());
         let slot_s = self.reported_slot_s(now);
         let end = self.clock.last_beat(now, slot_s, 0);
         // Shore takes a baseline with no value since for a `health` that cannot be started. This one prints other things.

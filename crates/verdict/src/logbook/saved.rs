@@ -46,6 +46,9 @@ pub(super) struct Baseline {
     pub is_open: bool,
     /// How often the boat has [crashed](super::crashes) since.
     pub crashes: u8,
+    /// A rotation has [voided](super::voided) the stage.
+    #[serde(skip)]
+    pub is_voided: bool,
 }
 
 impl Saved {
@@ -84,6 +87,7 @@ impl Baseline {
             had_faults,
             is_open: true,
             crashes: 0,
+            is_voided: false,
         }
     }
 

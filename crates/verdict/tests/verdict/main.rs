@@ -5,6 +5,7 @@ mod a_boat_remembers_each_version;
 mod a_release_answers_only_once_it_is_tried;
 mod a_sickness_of_some_boats;
 mod a_stage_waits_for_safe_moments;
+mod a_voided_stage_costs_no_baseline;
 mod both_sides_have_the_same_weather;
 mod canaries_come_from_every_kind;
 mod evidence_names_its_release;

@@ -27,6 +27,7 @@ pub struct Voyage {
     pub mute: Vec<u16>,
     stages: BTreeMap<u64, Vec<(Option<BitSet>, Plan)>>,
     rolled_back: BTreeSet<u64>,
+    has_rotated: bool,
 }
 
 pub struct Vessel {
@@ -77,6 +78,7 @@ impl Voyage {
             mute: Vec::new(),
             stages,
             rolled_back,
+            has_rotated: false,
         };
         voyage.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
         voyage
@@ -104,6 +106,17 @@ impl Voyage {
 
     pub fn roll_back(&mut self, version: u64) {
         self.rolled_back.insert(version);
+    }
+
+    /// A rotation voids the version's stages, which are returned. Its boats stay on it.
+    pub fn void(&mut self, version: u64) -> Vec<(Option<BitSet>, Plan)> {
+        self.has_rotated = true;
+        self.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+        self.stages.remove(&version).unwrap()
+    }
+
+    pub fn sign_again(&mut self, version: u64, stages: Vec<(Option<BitSet>, Plan)>) {
+        self.stages.insert(version, stages);
     }
 
     /// The boat starts again at once, on the version that it ran.
@@ -241,6 +254,9 @@ impl Voyage {
         let live: Vec<_> = live.map(|version| (version, self.views(|it| it == version))).collect();
         let live: Vec<_> = live.iter().map(|(version, stages)| (*version, &stages[..])).collect();
         for boat in boats.iter_mut().filter(|boat| boat.away_since.is_none()) {
+            if self.has_rotated {
+                boat.logbook.note_standing(self.views(|_| true).iter().map(|it| it.plan.signed_at));
+            }
             boat.logbook.follow(time(self.now), &live);
             let target = live.iter().rfind(|(_, stages)| stages.iter().any(|it| it.includes(boat.id)));
             let target = target.map_or(1, |&(version, _)| version);
