@@ -1,21 +1,25 @@
-# 40.10: after a rotation, a paused version that falls sick is not recalled (open)
+# 40.10: after a rotation, a paused version that falls sick is not recalled
 
 **Found by** an independent check of the operator's tools.
 
 **Seen.** A rollout was begun and paused while the export was on its way to the root key. After the import, three boats that ran the
-version fell from 0.9 to 0.2. Five minutes later there was no verdict, and no alert said that nobody was watching.
+version fell from 0.9 to 0.2. Five minutes later there was no verdict.
 
-**Cause.** Shore judges only staged boats. The rotation voided the stage, the boats kept the version, and shore signed no stage of a
-paused version again.
+**Causes.** There were two, and the first attempt mended only the first.
 
-**Tried, and undone.** Shore signed the stage again as soon as one of its boats reported that it ran the version. That passed in the lab,
-where the boats never saw the gap. On real daemons shore then judged the version, but the staged boats' reports had no baseline, and after
-five minutes at 0.2 the verdict was still "not enough evidence". It seems that a boat drops its baseline with the voided stage. The attempt
-also ended the alert, so it was worse than the bug.
+1. Shore judges only staged boats, and signed no voided stage of a paused version again.
+2. A boat dropped its baselines with the voided stage. When the stage came back the boat already ran the version, and so could not
+   measure again. That needs no pause: any boat that hears the rotation before the repeated stage loses them.
 
-**What a fix needs.** A boat must keep its measurements of a version that it runs while no stage of it stands. By the same reading, a stage that
-shore signs again at once can lose its baselines too, which has not been tried.
+**Fix.** A boat [keeps the baselines of a voided stage](../970-a-baseline-outlasts-its-stage.md), on its disk too, and takes them up when
+the stage returns. If the operator gives a new stage instead, the boat lends that the old baseline. Shore signs a paused version's stage
+again once a boat reports that it took the version by that stage or a later one.
 
-**Meanwhile.** The alert `stage_voided` now says that shore does not judge the boats that run the version.
+**Tests.** `a_paused_version_that_falls_sick_is_recalled_although_a_rotation_has_voided_its_stage` on whole simulated boats,
+`a_voided_stage_costs_no_baseline`, and `and_is_recalled_meanwhile_if_it_falls_sick`, which was expected to fail. That last one passed with the first
+attempt too, since its boats never see the gap.
 
-**Test.** `and_is_recalled_meanwhile_if_it_falls_sick` is expected to fail.
+**Cost.** Up to six more baselines in a boat's file of measurements, whose format is unchanged. Reports are no larger.
+
+**What is left.** A boat on 0.4.0 still drops its baselines. A stage from before `revoke shore`, or one that shore's log has lost, is not signed again,
+so nobody judges its boats until the operator stages the version.
