@@ -99,6 +99,8 @@ pub(crate) const CLAIMED_RECORDS_TIMEOUT: Duration = seconds(120);
 pub(crate) const SECOND_PLACE_TIMEOUT: Duration = seconds(30);
 /// How long an order waits for the boats to answer shore's roll call.
 pub const WITNESS_TIMEOUT: Duration = seconds(60);
+/// A new rollout key waits this long for them: time to meet the boats, and for those that cannot answer to report.
+pub(crate) const ROTATION_WITNESS_TIMEOUT: Duration = seconds(20);
 /// When a token's rollback has waited this long for them, its caller is told that it is kept. A command gives up after 15 s.
 pub(crate) const KEPT_ROLLBACK_ANSWER_DELAY: Duration = seconds(10);
 /// Boats that shore hears, and that leave its roll call unanswered for this long, run a program that knows no checkpoints.

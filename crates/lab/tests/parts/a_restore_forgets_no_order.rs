@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
-use driftnet_node::wire::{Message, PassedOrder, Piece, RollCall};
+use driftnet_node::{
+    BundlePart,
+    wire::{Message, PassedOrder, Piece, RollCall},
+};
 use driftnet_release::*;
 use driftnet_shore::*;
 
@@ -330,6 +333,29 @@ fn a_new_rollout_key_that_comes_before_the_boats_answers_proves_nothing() {
         harbour.catch_up();
         harbour.shore.restart_with_the_next_key(next_key());
         harbour.meet(5);
+        assert_eq!((harbour.restores(), harbour.alerts(Alert::TokensSuspended)), (restores, restores > 0));
+    }
+}
+
+#[test]
+fn so_one_that_is_handed_in_just_after_a_start_waits_for_them() {
+    for (is_old, is_answered, restores) in [(false, true, 0), (true, true, 1), (true, false, 1)] {
+        let mut harbour = Harbour::new();
+        let copy = harbour.shore.disk.fork();
+        harbour.order(Order::RevokeToken("ci".into()));
+        is_old.then(|| harbour.put_back(copy));
+        harbour.shore.restart_with_the_next_key(next_key());
+        let (now, part) =
+            (harbour.shore.time(), BundlePart { records: vec![rotation(true)], chunks: vec![] });
+        let ticket = harbour.shore.node.submit_as(now, part, OPERATOR.into());
+        harbour.shore.carry_out();
+        for _ in 0..25 {
+            match is_answered {
+                true => harbour.meet(1),
+                false => harbour.shore.pass_a_second(),
+            }
+        }
+        assert!(harbour.shore.answers.contains(&(ticket, Ok(()))), "{:?}", harbour.shore.answers);
         assert_eq!((harbour.restores(), harbour.alerts(Alert::TokensSuspended)), (restores, restores > 0));
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! An old copy of shore knows a revoked token as a valid one, and its next number may be taken. Each of these waits a minute
 //! at most, and is then refused. But a rollback is kept for as long as shore runs, and needs only one answer.
+//!
+//! A new rollout key would void the answers, so it waits for them too. It may answer a theft, and is never refused for that.
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Output, Ticket, Unconfirmed};
@@ -17,7 +19,7 @@ use crate::{
 
 pub(crate) struct Waiting {
     pub ticket: Ticket,
-    since: Time,
+    pub since: Time,
     pub request: Request,
     /// Its caller has been told that it is kept, and nobody waits for `ticket`.
     pub(super) is_kept: bool,
@@ -28,6 +30,7 @@ pub(crate) enum Request {
     Queued,
     Rollback(TrackName, Order),
     Bundle(BundlePart),
+    Rotation(BundlePart),
 }
 
 impl Desk {
@@ -43,13 +46,8 @@ impl Desk {
         self.awaiting_boats.push(Waiting { ticket, since: cx.now, request, is_kept: false });
     }
 
-    pub fn hold_back_bundle(&mut self, cx: &Context, ticket: Ticket, part: BundlePart) {
-        self.awaiting_boats.push(Waiting {
-            ticket,
-            since: cx.now,
-            request: Request::Bundle(part),
-            is_kept: false,
-        });
+    pub fn hold_back_bundle(&mut self, cx: &Context, ticket: Ticket, request: Request) {
+        self.awaiting_boats.push(Waiting { ticket, since: cx.now, request, is_kept: false });
     }
 
     /// Each must then be let in, or [go on waiting](Self::go_on_waiting). Those that are kept come first.

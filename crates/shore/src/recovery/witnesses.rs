@@ -7,6 +7,7 @@
 //! A boat whose program knows no checkpoints cannot answer. Its report counts instead, once any other has had time to.
 //!
 //! A new rollout key voids every checkpoint. If it comes before the boats' answers, those prove nothing, and shore enters a restore.
+//! So one that the operator hands in waits a moment for them.
 
 use std::collections::BTreeSet;
 
@@ -116,13 +117,22 @@ impl Recovery {
         let Content::Amendment(amendment) = record else { return };
         let Some(rotation) = amendment.change.rotation() else { return };
         let witnesses = &self.witnesses;
-        let has_proof = witnesses.are_enough || witnesses.have_had_time(cx.now);
-        // Boats that are in range would have brought the rotation by now, if they had it.
-        let may_be_at_sea = by != Author::Operator || witnesses.are_needed && witnesses.is_alone(cx);
+        let has_answers = witnesses.are_enough || witnesses.have_had_time(cx.now);
+        let has_proof = has_answers && self.overtaken(cx).is_none();
+        let needs_proof = by != Author::Operator || self.awaited_witnesses(cx).is_some();
         let is_restoring = cx.state.branches.awaits_catching_up() && !self.has_lifted_a_caution_unheard(cx);
         let is_voided = self.witnesses.expected_under.take_if(|it| *it != rotation.keys.rollout).is_some();
-        entry.basis.hides_checkpoints = is_voided && may_be_at_sea && !has_proof && !is_restoring;
+        entry.basis.hides_checkpoints = is_voided && needs_proof && !has_proof && !is_restoring;
         self.owes_a_restore |= entry.basis.hides_checkpoints;
+    }
+
+    /// Whether the record would void the boats' checkpoints while their answers may be on their way.
+    pub fn would_cut_off_answers(&self, cx: &Context, record: &Content) -> bool {
+        let Content::Amendment(amendment) = record else { return false };
+        let keys = amendment.change.rotation().zip(self.witnesses.expected_under);
+        keys.is_some_and(|(rotation, expected)| rotation.keys.rollout != expected)
+            && self.awaited_witnesses(cx).is_some()
+            && !self.witnesses.is_alone(cx)
     }
 
     /// Why shore takes no stage, release or token's order yet.

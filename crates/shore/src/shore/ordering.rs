@@ -17,7 +17,7 @@ use crate::{
     log::Author,
     orders::{Caller, Order, Refusal, Turn},
     rollout,
-    timers::{STAGE_ORDER_TIMEOUT, WITNESS_TIMEOUT},
+    timers::{ROTATION_WITNESS_TIMEOUT, STAGE_ORDER_TIMEOUT, WITNESS_TIMEOUT},
 };
 
 impl Shore {
@@ -53,12 +53,19 @@ impl Shore {
         let ticket = self.desk.take(&mut self.cx, Some(who));
         self.desk.note_if_rollbacks(&self.cx, ticket, &part);
         if needs_witnesses && self.proof().awaited_witnesses().is_some() {
-            self.desk.hold_back_bundle(&self.cx, ticket, part);
+            self.desk.hold_back_bundle(&self.cx, ticket, Request::Bundle(part));
             self.review_what_awaits_boats();
+        } else if self.would_cut_off_answers(&part) && !self.desk.is_a_rollback(ticket) {
+            self.desk.hold_back_bundle(&self.cx, ticket, Request::Rotation(part));
         } else {
             self.take_bundle(ticket, part);
         }
         ticket
+    }
+
+    fn would_cut_off_answers(&self, part: &BundlePart) -> bool {
+        let mut news = part.records.iter().filter(|it| self.cx.node.ledgers().record(it.id.into()).is_none());
+        news.any(|it| self.recovery.would_cut_off_answers(&self.cx, &it.content))
     }
 
     /// New stages wait for their turn at the gate, and so does whatever came with them. So a driver hands them in apart.
@@ -88,8 +95,13 @@ impl Shore {
 
     pub(super) fn review_what_awaits_boats(&mut self) {
         for waiting in self.desk.take_waiting() {
-            let may_pass =
-                self.desk.is_a_rollback(waiting.ticket) && self.recovery.has_a_first_witness(&self.cx);
+            let may_pass = match &waiting.request {
+                Request::Rotation(part) => {
+                    !self.would_cut_off_answers(part)
+                        || self.cx.now - waiting.since >= ROTATION_WITNESS_TIMEOUT
+                }
+                _ => self.desk.is_a_rollback(waiting.ticket) && self.recovery.has_a_first_witness(&self.cx),
+            };
             match self.proof().awaited_witnesses().filter(|_| !may_pass) {
                 Some(why) => self.desk.go_on_waiting(&mut self.cx, waiting, why),
                 None => self.let_in(waiting.ticket, waiting.request),
@@ -107,7 +119,7 @@ impl Shore {
                 self.serve_at_once();
             }
             Request::Rollback(track, order) => self.enqueue(ticket, track, Some(order)),
-            Request::Bundle(part) => self.take_bundle(ticket, part),
+            Request::Bundle(part) | Request::Rotation(part) => self.take_bundle(ticket, part),
         }
     }
 
