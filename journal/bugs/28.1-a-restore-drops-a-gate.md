@@ -15,6 +15,12 @@ the log's plan was changed later. The alert `plan_lost` stands until the operato
 **What is left.** The plan itself is not recovered: its later stages and its holdback are the usual ones until the operator gives them
 again. Boats on 0.4.0 cannot show that a plan in the backup was changed. That rollout is still paused, and `restore` says to check its plan.
 
+**Why no more can be done.** With boats on 0.4.0, take two pasts: in one the plan was changed after the backup, and in the other some other
+order was given, and neither has led to a stage. The backup is the same in both, and the boats hold the same records and a checkpoint that
+names an entry which the backup lacks. So no shore can tell them apart, and it pauses in both. Newer boats could carry a whole plan, and not
+only its name. But a plan can name thousands of boats, while a postscript must fit in one frame for all tracks. And a plan that came back could not be
+acted on, since a later change may have reached no boat that shore has heard. The operator would still have to check it and resume, as now.
+
 **Tests.** `a_stage_whose_plan_is_lost_waits_at_a_gate`, `a_plan_that_the_log_has_and_a_finished_stage_are_left_alone`, and the swarm's
 `through_restores_and_rotations`.
 

@@ -11,5 +11,9 @@ its targets, stops its turn, and sends a receipt. `pause` and `status` name the 
 **Tests.** `a_pause_stops_the_boats`, `only_an_order_ends_a_pause`, `shore_tells_the_boats_of_a_pause` and
 `an_export_carries_a_pause_and_its_end`.
 
+**What is left.** An export carries the pause in a second file, and `GET /v1/export` gives only the first.
+[No bundle can hold a pause](../972-no-bundle-can-hold-a-pause.md) while boats have the commands of 0.4.0. The manual says how to make the
+second file through the API.
+
 **Cost.** Two new statements, a new message on the air and on the backhaul, and a new end to the boat's record. `pause` waits
 up to six seconds for receipts. Programs before 0.5.0 neither obey a pause nor pass it on.
