@@ -24,6 +24,7 @@ order is the later. A number that only a thief could have signed is not learnt, 
 
 **A voided pause lingers for a minute.** As first designed, a planned rotation freed every staged boat for the second before shore's
 new signature came, and a boat whose turn is over needs no more. A thief's pause now lasts a minute past the rotation.
+([971](971-a-voided-pause-waits-for-shores-word.md) has since replaced that minute, and has a restored shore learn a resume.)
 
 **A paused release is no target.** A hold stops every move. A pause takes one release out of the boat's targets, so the boat
 still takes an older version that is staged for it. Boats on a track that began with no model count as having one, or

@@ -84,8 +84,8 @@ pub(crate) const FIRST_ORDER_SILENCE: Duration = seconds(10);
 
 // The pause of a rollout.
 
-/// A pause that a rotation has voided still stops a boat for this long, so that shore's new signature comes first.
-pub(crate) const VOIDED_PAUSE_LINGERS: Duration = seconds(60);
+/// A boat tells shore of a pause that a rotation has voided only after this long. As a rule shore's new signature comes first.
+pub(crate) const VOIDED_PAUSE_DELAY: Duration = seconds(10);
 /// No share of the air limits a burst, so a station sends those of pauses at least this far apart.
 pub(crate) const PAUSE_BURST_GAP: Duration = seconds(10);
 /// Neighbours whose records differ bring the telling of a pause forward at most this often.

@@ -82,7 +82,7 @@ pub use math::{Direct, Math};
 pub use missing_list::{ListAuthor, MissingList, PAGE_SIZE, Page, Stamp};
 pub use moment::MaySwitch;
 pub use parallel::{join, map_in_parallel};
-pub use pause::{PauseOrder, PauseReceipt, Stops};
+pub use pause::{PauseOrder, PauseReceipt, Stops, VoidedPause};
 pub use planes::Width;
 pub use postscript::{Postscript, Revocation};
 pub use question::Question;

@@ -106,3 +106,38 @@ impl PauseReceipt {
         Ok(Verified(signed::verify(bytes, &member.key, trust.fleet())?.0))
     }
 }
+
+/// A boat is stopped by this pause, which a rotation has voided, and has heard no order under the new key. It travels as a
+/// report does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoidedPause {
+    pub boat: BoatId,
+    /// The [`PauseOrder`] as it was signed.
+    pub order: Bytes,
+}
+
+impl Statement for VoidedPause {
+    const KIND: u8 = kind::VOIDED_PAUSE;
+    type Signer = role::Boat;
+}
+
+impl VoidedPause {
+    pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
+        signed::sign(self, key, trust.fleet())
+    }
+
+    /// Returns the pause, and the last closed epoch whose key signed it. So it takes both a boat and a retired key to make
+    /// one up.
+    pub fn verify(bytes: &[u8], roster: &Roster, trust: &Trust) -> Result<(PauseOrder, Epoch), VerifyError> {
+        let Self { boat, order } = signed::peek(bytes)?;
+        let member = roster.member(trust, boat).ok_or(VerifyError::Invalid("no such boat is enrolled"))?;
+        signed::verify::<Self>(bytes, &member.key, trust.fleet())?;
+        let (warrant, order) = warrant::split(&order);
+        let signed_in = |epoch| {
+            let signer = warrant::signer_under(trust.keys_of(epoch)?.rollout, warrant, trust).ok()?;
+            Some((signed::verify::<PauseOrder>(order, &signer, trust.fleet()).ok()?.0, epoch))
+        };
+        let found = (Epoch::FIRST.0..trust.epoch().0).rev().map(Epoch).find_map(signed_in);
+        found.filter(|(it, _)| it.is_a_pause()).ok_or(VerifyError::Invalid("it is no pause by a retired key"))
+    }
+}

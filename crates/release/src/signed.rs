@@ -86,6 +86,7 @@ pub(crate) mod kind {
     pub const AIR_ORDER: u8 = 80;
     pub const PAUSE: u8 = 90;
     pub const PAUSE_RECEIPT: u8 = 91;
+    pub const VOIDED_PAUSE: u8 = 92;
     pub const POSTSCRIPT: u8 = 100;
     pub const LAST_WORDS: u8 = 110;
 }

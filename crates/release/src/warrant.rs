@@ -63,7 +63,15 @@ pub(crate) fn split(bytes: &[u8]) -> (Option<&[u8]>, &[u8]) {
 
 /// The key that must have signed a list which came with this warrant, or with none.
 pub(crate) fn signer(warrant: Option<&[u8]>, trust: &Trust) -> Result<Public<role::Rollout>, VerifyError> {
-    let rollout = trust.keys().rollout;
+    signer_under(trust.keys().rollout, warrant, trust)
+}
+
+/// The same, for a rollout key that need not be the one in force.
+pub(crate) fn signer_under(
+    rollout: Public<role::Rollout>,
+    warrant: Option<&[u8]>,
+    trust: &Trust,
+) -> Result<Public<role::Rollout>, VerifyError> {
     warrant
         .map_or(Ok(rollout), |warrant| Ok(signed::verify::<Warrant>(warrant, &rollout, trust.fleet())?.0.0))
 }

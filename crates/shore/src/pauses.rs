@@ -3,10 +3,15 @@
 //! The entry of a `pause` or a `resume` carries a numbered [`PauseOrder`]. Every shore that can sign does so for its log,
 //! whenever its own node lacks the order: after the order, a start or a rotation. That node spreads it as any station does, and
 //! so also hears of any later order that the fleet has and the log has lost.
+//!
+//! A rotation voids the fleet's orders, perhaps before shore has heard them. A boat then obeys its [`VoidedPause`], and tells shore
+//! of it, until shore signs an order for that release. So shore is slow to sign one that frees boats, if that may be old.
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{BoatId, PauseOrder, PauseReceipt, Release, ReleaseId, Report, Stops, Version};
+use driftnet_release::{
+    BoatId, Epoch, PauseOrder, PauseReceipt, Release, ReleaseId, Report, Stops, Version, VoidedPause,
+};
 
 use crate::{
     context::{Context, TrackFacts},
@@ -35,7 +40,7 @@ pub(crate) fn order_for(track: TrackFacts, version: Version, action: &AuditActio
 
 fn logged(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
     let steering = &track.state.steering;
-    let LoggedPause { release: named, number, stops } = steering.pauses.of(release.version)?;
+    let LoggedPause { release: named, number, stops, .. } = steering.pauses.of(release.version)?;
     let applies = match named {
         Some(named) => named == release.id(),
         // An old log is full of pauses that have ended, and that no boat ever heard of.
@@ -50,23 +55,68 @@ fn at_sea(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
     track.cx.node.pause_of(release).filter(|it| is_credible(track.cx, it.number))
 }
 
-/// The orders in the log that are due to be signed.
-pub(crate) fn to_sign(track: TrackFacts) -> Vec<PauseOrder> {
-    let due = |release| {
-        let held = track.cx.node.pause_of(release);
-        logged(track, release).filter(|own| held.is_none_or(|it| it.rank() < own.rank()))
-    };
-    track.ledger.live().filter_map(due).collect()
+fn may_be_old(track: TrackFacts, release: &Release) -> bool {
+    track.state.steering.pauses.of(release.version).is_some_and(|it| it.may_be_old)
 }
 
-/// A pause that the fleet has and the log lacks. A resume is not learnt, since a shore that has lost orders must wait for
-/// the operator in any case.
-pub(crate) fn to_learn(track: TrackFacts) -> Option<(Version, PauseOrder)> {
-    track.ledger.live().find_map(|release| {
-        let heard = at_sea(track, release).filter(PauseOrder::is_a_pause)?;
-        let own = track.state.steering.pauses.of(release.version);
-        own.is_none_or(|own| own.rank() < heard.rank()).then_some((release.version, heard))
+/// Whether the log's order would free boats from a later pause, if the log has lost one and a rotation has voided it.
+fn is_withheld(track: TrackFacts, release: &Release, own: &PauseOrder) -> bool {
+    own.stops != Stops::All && may_be_old(track, release)
+}
+
+/// The orders in the log that are due to be signed.
+pub(crate) fn to_sign(track: TrackFacts, receipts: &Receipts) -> Vec<PauseOrder> {
+    let is_due = |release: &Release, own: &PauseOrder| match track.cx.node.pause_of(release) {
+        Some(held) => held.rank() < own.rank(),
+        None if is_withheld(track, release, own) => {
+            let has_heard_most_boats = !track.cx.state.branches.awaits_catching_up();
+            has_heard_most_boats
+                && receipts.voided.get(&release.id()).is_some_and(|it| it.rank() <= own.rank())
+        }
+        None => true,
+    };
+    track
+        .ledger
+        .live()
+        .filter_map(|release| logged(track, release).filter(|it| is_due(release, it)))
+        .collect()
+}
+
+/// What shore must do about an order that the fleet has and the log lacks.
+pub(crate) enum Lesson {
+    /// Shore pauses the rollout, even if this is a resume, since a shore that has lost orders must wait for the operator.
+    Enter(Version, PauseOrder),
+    /// The pause was a thief's, and this resume ends it. Every other order outranks that.
+    End(PauseOrder),
+}
+
+pub(crate) fn to_learn(track: TrackFacts, receipts: &Receipts) -> Option<Lesson> {
+    track.ledger.live().find_map(|release| match track.cx.node.pause_of(release) {
+        Some(_) => standing_lesson(track, release),
+        None => voided_lesson(track, release, *receipts.voided.get(&release.id())?),
     })
+}
+
+/// A resume is learnt only if a restore may have lost it. Any other is a thief's, and the next rotation must undo it.
+fn standing_lesson(track: TrackFacts, release: &Release) -> Option<Lesson> {
+    let (heard, own) = (at_sea(track, release)?, track.state.steering.pauses.of(release.version));
+    let may_be_lost = heard.is_a_pause() || own.is_some_and(|it| it.may_be_old && it.stops != Stops::Nobody);
+    let is_later = own.is_none_or(|own| own.rank() < heard.rank());
+    (may_be_lost && is_later).then_some(Lesson::Enter(release.version, heard))
+}
+
+/// The log then has an order for the release, so no boat can pause it twice in this way.
+fn voided_lesson(track: TrackFacts, release: &Release, voided: PauseOrder) -> Option<Lesson> {
+    let is_outdated = |own: PauseOrder| is_withheld(track, release, &own) && own.rank() < voided.rank();
+    if !logged(track, release).is_none_or(is_outdated) {
+        return None;
+    }
+    // At a restored shore, even a thief's pause may have replaced one of the operator's.
+    if !is_credible(track.cx, voided.number) && track.cx.state.restores.is_empty() {
+        return Some(Lesson::End(PauseOrder { number: 0, stops: Stops::Nobody, ..voided }));
+    }
+    let order = order_for(track, release.version, &AuditAction::Paused)?;
+    Some(Lesson::Enter(release.version, PauseOrder { stops: voided.stops, ..order }))
 }
 
 /// The pause that boats are to obey: the later of the log's order and the fleet's.
@@ -79,17 +129,39 @@ pub(crate) fn is_in_force(track: TrackFacts, version: Version) -> bool {
     track.ledger.release(version).is_some_and(|release| in_force(track, release).is_some())
 }
 
-/// Each boat's last receipt for each pause that shore holds.
+/// What the boats have said of the pauses that stop them.
 #[derive(Default)]
-pub(crate) struct Receipts(BTreeMap<ReleaseId, BTreeMap<BoatId, PauseReceipt>>);
+pub(crate) struct Receipts {
+    /// Each boat's last receipt for each pause that shore holds.
+    standing: BTreeMap<ReleaseId, BTreeMap<BoatId, PauseReceipt>>,
+    /// The latest voided pause of each live release for which shore holds no order.
+    voided: BTreeMap<ReleaseId, PauseOrder>,
+}
 
 impl Receipts {
     pub fn hear(&mut self, cx: &Context, bytes: &[u8]) {
+        if let Ok((order, signed_in)) = VoidedPause::verify(bytes, &cx.credentials.roster, cx.trust()) {
+            return self.hear_voided(cx, order, signed_in);
+        }
         let Ok(receipt) = PauseReceipt::verify(bytes, &cx.credentials.roster, cx.trust()) else { return };
         let held = || cx.node.pauses_to_pass_on().map(|(it, _)| it);
-        self.0.retain(|&release, _| held().any(|it| it.release == release && it.is_a_pause()));
+        self.standing.retain(|&release, _| held().any(|it| it.release == release && it.is_a_pause()));
         if held().any(|it| is_for(&receipt, &it, cx)) {
-            self.0.entry(receipt.release).or_default().insert(receipt.boat, *receipt);
+            self.standing.entry(receipt.release).or_default().insert(receipt.boat, *receipt);
+        }
+    }
+
+    /// A key that was retired before a release was made has no say in it.
+    fn hear_voided(&mut self, cx: &Context, order: PauseOrder, signed_in: Epoch) {
+        let unordered = |order: &PauseOrder| {
+            let release =
+                cx.node.ledgers().of(order.track).ok()?.live().find(|it| it.id() == order.release)?;
+            cx.node.pause_of(release).is_none().then_some(release)
+        };
+        self.voided.retain(|_, it| unordered(it).is_some());
+        if unordered(&order).is_some_and(|release| release.epoch <= signed_in) {
+            let known = self.voided.entry(order.release).or_insert(order);
+            *known = std::cmp::max_by_key(*known, order, PauseOrder::rank);
         }
     }
 
@@ -99,7 +171,7 @@ impl Receipts {
             is_for(receipt, order, track.cx)
                 && track.reports.report(boat).is_none_or(|report| report.boot == receipt.boot)
         };
-        self.0.get(&order.release).and_then(|it| it.get(&boat)).is_some_and(is_current)
+        self.standing.get(&order.release).and_then(|it| it.get(&boat)).is_some_and(is_current)
             && !track.is_cloned(boat)
     }
 

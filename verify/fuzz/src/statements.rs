@@ -46,6 +46,7 @@ pub fn run(input: &[u8]) {
     let _ = AirOrder::verify(&statement, ledger.trust());
     let _ = PauseOrder::verify(&statement, ledger.trust());
     let _ = PauseReceipt::verify(&statement, &roster(), ledger.trust());
+    let _ = VoidedPause::verify(&statement, &roster(), ledger.trust());
     let _ = LastWords::verify(&statement, &roster(), ledger.trust());
     let _ = Echo::verify(&statement, ledger.trust());
     let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());

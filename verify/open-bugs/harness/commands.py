@@ -77,9 +77,9 @@ def add_label(label: str, *boats: str) -> None:
     must("import", FLEET / "amendments")
 
 
-def rotate(*words: object, at: str = "shore") -> dict[str, Path]:
+def rotate(*words: object) -> dict[str, Path]:
     """Signs a rotation from a fresh export, without importing it. Returns each role's new key."""
     records = TOP / f"records-{time.time_ns()}"
-    must("export", records, "--records-only", at=at)
+    must("export", records, "--records-only")
     keys = office("rotate", "--records", records, *words, "--json").json["keys"]
     return {role: TOP / key for role, key in keys.items()}

@@ -123,7 +123,7 @@ impl fmt::Display for StationStatus {
             writeln!(f, "Activation is held for another {} s.", status.held_for_s)?;
         }
         moment::aboard(status.may_switch).iter().try_for_each(|line| writeln!(f, "{line}"))?;
-        pause::aboard(&status.pauses).try_for_each(|line| writeln!(f, "{line}"))?;
+        pause::aboard(status).try_for_each(|line| writeln!(f, "{line}"))?;
         if let Some(order) = status.air_order.filter(|_| self.fleet.is_none()) {
             writeln!(f, "{}", air_order::in_force(order.allowance, order.left_s))?;
         }

@@ -1,6 +1,6 @@
 //! What the commands, `status` and the dashboard say of the boats that a pause stops.
 
-use driftnet_node::PauseStatus;
+use driftnet_node::Status;
 use driftnet_release::Version;
 use driftnet_shore::{FleetView, PauseView};
 
@@ -44,9 +44,12 @@ pub fn freed(fleet: &FleetView, version: Version) -> String {
     }
 }
 
-pub(super) fn aboard(pauses: &[PauseStatus]) -> impl Iterator<Item = String> {
-    let stopping = pauses.iter().filter(|it| it.stops_this_boat);
-    stopping.map(|it| {
-        format!("The rollout of version {} is paused, so this boat does not switch to it.", it.version)
-    })
+pub(super) fn aboard(status: &Status) -> impl Iterator<Item = String> {
+    let stopping = status.pauses.iter().filter(|it| it.stops_this_boat).map(|it| (it.version, ""));
+    let until = " That pause is from before a rotation, and holds until shore repeats or ends it.";
+    stopping.chain(status.voided_pauses.iter().map(move |&version| (version, until))).map(
+        |(version, more)| {
+            format!("The rollout of version {version} is paused, so this boat does not switch to it.{more}")
+        },
+    )
 }

@@ -11,12 +11,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use driftnet_control::{
-    Client,
-    status::{StationStatus, words},
-};
+use driftnet_control::Client;
 use driftnet_host::{files, warn};
-use driftnet_node::Status;
 use driftnet_release::PauseOrder;
 
 fn beside(export: &Path) -> PathBuf {
@@ -57,20 +53,6 @@ pub fn hand_in(orders: &[Bytes], station: &Client) {
     {
         warn(format_args!(
             "Warning: the station may not know which rollouts are paused or resumed: {error:#}."
-        ));
-    }
-}
-
-/// A shore signs again the pauses in its own log, so only a boat that is given a rotation has anything to say.
-pub fn warn_of_voided(before: &Status, after: &StationStatus) {
-    let is_void =
-        |version| after.fleet.is_none() && after.status.pauses.iter().all(|it| it.version != version);
-    for pause in before.pauses.iter().filter(|it| it.is_a_pause && is_void(it.version)) {
-        warn(format_args!(
-            "Warning: the rotation has voided the pause of version {}{}. Staged boats switch to it a minute after they hear \
-             of the rotation, unless a shore with the new key has paused it by then.",
-            pause.version,
-            words::of_track(before.track)
         ));
     }
 }

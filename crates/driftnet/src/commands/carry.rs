@@ -148,7 +148,6 @@ impl Import {
         for before in staged {
             let after = station.on_track(before.status.track).status();
             after.iter().for_each(|after| warn_of_voided_stages(&before.status, &after.status));
-            after.iter().for_each(|after| carried_pauses::warn_of_voided(&before.status, after));
         }
         let boat = station.every_status().into_iter().flatten().filter(|it| it.fleet.is_none() && has_deltas);
         boat.for_each(|track| warn_of_a_gap(&track.status));

@@ -89,3 +89,56 @@ fn a_thiefs_number_does_not_enter_the_log() {
     shore.wait(2);
     assert!(shore.node.pause_of(&RELEASE.release).unwrap().number < 1000);
 }
+
+fn next_key() -> Secret<role::Rollout> {
+    Secret::from_seed([9; 32])
+}
+
+fn replace_the_rollout_key(shore: &mut ShoreAlone) {
+    shore.restart_with_the_next_key(next_key());
+    shore.hear(1..=BOATS, |_| {});
+    let keys = Keys { rollout: next_key().public(), ..FLEET.trust.keys() };
+    let rotation = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
+    shore.submit(&Change::Rotate(rotation).sign(&FLEET.root, &FLEET.trust).unwrap()).unwrap().unwrap();
+}
+
+/// What shore holds once a boat has said that a pause by this key stops it.
+fn hear_voided(shore: &mut ShoreAlone, number: u32, signer: &Secret<role::Rollout>) -> Option<Stops> {
+    let order =
+        PauseOrder { track: TrackName::DEFAULT, release: RELEASE.release.id(), number, stops: Stops::All };
+    let word = VoidedPause { boat: BoatId(1), order: order.sign(signer, &FLEET.trust) };
+    shore.deliver(word.sign(&key(1), &FLEET.trust));
+    shore.wait(3);
+    shore.node.pause_of(&RELEASE.release).map(|it| it.stops)
+}
+
+#[test]
+fn a_boats_voided_pause_is_entered_once_and_only_if_a_retired_key_signed_it() {
+    let (mut shore, _) = rolling_out();
+    replace_the_rollout_key(&mut shore);
+    assert_eq!(hear_voided(&mut shore, 5000, &Secret::from_seed([8; 32])), None);
+    assert_eq!(hear_voided(&mut shore, 5000, &FLEET.rollout_key), Some(Stops::All));
+    assert!(shore.view().rollout.unwrap().paused);
+    give(&mut shore, Order::Resume(NEW));
+    shore.restart_with_the_next_key(next_key());
+    assert_eq!(hear_voided(&mut shore, 6000, &FLEET.rollout_key), Some(Stops::Nobody));
+    assert!(!shore.view().rollout.unwrap().paused);
+}
+
+#[test]
+fn one_with_a_thiefs_number_is_ended() {
+    let (mut shore, _) = rolling_out();
+    replace_the_rollout_key(&mut shore);
+    assert_eq!(hear_voided(&mut shore, u32::MAX, &FLEET.rollout_key), Some(Stops::Nobody));
+    assert!(!shore.view().rollout.unwrap().paused);
+}
+
+#[test]
+fn a_rotation_undoes_a_thiefs_resume() {
+    let (mut shore, _) = rolling_out();
+    let pause = give(&mut shore, Order::Pause(NEW)).unwrap();
+    hear_from_sea(&mut shore, pause.number + 1, Stops::Nobody);
+    replace_the_rollout_key(&mut shore);
+    shore.wait(3);
+    assert_eq!(shore.node.pause_of(&RELEASE.release), Some(pause));
+}

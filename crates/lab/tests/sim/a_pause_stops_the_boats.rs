@@ -119,6 +119,61 @@ fn a_rotation_lets_no_boat_through() {
 }
 
 #[test]
+fn nor_does_one_that_voids_a_pause_which_shores_backup_lacks() {
+    let ended_before = [at(130, "pause-rollout", "version = 2"), at(150, "resume-rollout", "version = 2")];
+    for in_the_backup in [&[][..], &ended_before] {
+        let loss = [
+            at(180, "snapshot", "boats = 'shore'"),
+            at(DUSK + 50, "kill", "boats = 'shore'"),
+            at(DUSK + 100, "rotate", "via = 'boat1'"),
+            at(DUSK + 300, "power-cut", "boats = 'all'"),
+            at(DUSK + 310, "start", "boats = 'all'"),
+            at(DUSK + 600, "restore-backup", ""),
+            resume(),
+        ];
+        let run = play(RADIOS[0], &paused_by_day("[100]", &[in_the_backup, &loss].concat()), "running = 2");
+        all_switch_after_the_resume(&run);
+        let pauses = |it: &Happening| matches!(it, Happening::Audit { action: AuditAction::Paused, .. });
+        assert!(run.times(Some("shore"), pauses).iter().any(|&at| at > f64::from(DUSK + 600)));
+    }
+}
+
+#[test]
+fn a_rotation_revives_no_pause_whose_end_shores_backup_lacks() {
+    let loss = [
+        at(DUSK + 20, "snapshot", "boats = 'shore'"),
+        at(DUSK + 30, "may-switch", "boats = 'all'\nreply = 'no'"),
+        at(DUSK + 50, "resume-rollout", "version = 2"),
+        at(DUSK + 100, "restore-backup", ""),
+        at(DUSK + 600, "rotate", ""),
+        at(RESUME, "may-switch", "boats = 'all'\nreply = 'yes'"),
+    ];
+    all_switch_after_the_resume(&play(RADIOS[0], &paused_by_day("[100]", &loss), "running = 2"));
+}
+
+#[test]
+fn a_paused_version_that_falls_sick_is_recalled_although_a_rotation_has_voided_its_stage() {
+    let at_shore = [at(1000, "rotate", "")];
+    let at_sea = [
+        at(990, "cut", "boats = 'shore'"),
+        at(1000, "rotate", "via = 'boat1'"),
+        at(1100, "kill", "boats = 'all'"),
+        at(1110, "start", "boats = 'all'"),
+        at(1200, "heal", ""),
+    ];
+    for rotation in [&at_shore[..], &at_sea] {
+        let paused = [
+            at(0, "publish", "version = 2\ndelta = '1MB'\nhealth = 0.2\nsick = 'all'\nsick_after = '20m'"),
+            at(50, "export", ""),
+            at(100, "rollout", "version = 2\nstages = [50, 100]\nsoak = '1m'\ngate = true"),
+            at(900, "pause-rollout", "version = 2"),
+        ];
+        let run = play(RADIOS[0], &[&paused[..], rotation, &[at(3600, "heal", "")]].concat(), "running = 1");
+        assert_eq!(switches(&run, 2).len(), 6);
+    }
+}
+
+#[test]
 fn a_stage_by_hand_frees_its_boats() {
     let by_hand = [at(1000, "stage", "version = 2\npercent = 50"), resume()];
     let switches = switches(&play(RADIOS[0], &paused_by_day("[25, 100]", &by_hand), "running = 2"), 2);

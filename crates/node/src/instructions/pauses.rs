@@ -1,7 +1,9 @@
 //! The latest [`PauseOrder`] that a station has heard for each release.
 //!
 //! - A station takes each edition once, and no earlier one after it. It keeps a resume too, so no replay revives a pause.
-//! - An order is kept for as long as its release is live. Nothing else ends it but a later order, or a new rollout key.
+//! - An order is kept for as long as its release is live. Nothing else ends it but a later order.
+//! - A new rollout key voids it, so no station takes it any more. One that holds a voided pause obeys it until any order under
+//!   the new key comes, since the shore that gave the pause may be lost. Whatever its number, that order replaces it.
 
 use std::collections::BTreeMap;
 
@@ -10,18 +12,15 @@ use driftnet_base::Time;
 use driftnet_release::{Epoch, PauseOrder, Release, ReleaseId, Trust, Verified};
 
 use super::Heard;
-use crate::{
-    ledger::{Ledger, Ledgers},
-    timers,
-};
+use crate::ledger::{Ledger, Ledgers};
 
 /// An order can overtake its release's manifest. So many are kept for releases that the station does not know.
 const MOST_UNKNOWN: usize = 16;
 
 pub(crate) struct Pauses {
     taken: BTreeMap<ReleaseId, Taken>,
-    /// The pauses that a rotation has voided, each with the end of the time in which shore may sign it again.
-    voided: BTreeMap<ReleaseId, (PauseOrder, Time)>,
+    /// No release is in both.
+    voided: BTreeMap<ReleaseId, Voided>,
     /// The keys under which the orders were last verified.
     epoch: Epoch,
     has_changed: bool,
@@ -30,6 +29,12 @@ pub(crate) struct Pauses {
 struct Taken {
     order: Verified<PauseOrder>,
     signed: Bytes,
+}
+
+pub(crate) struct Voided {
+    pub order: PauseOrder,
+    pub signed: Bytes,
+    pub since: Time,
 }
 
 impl Pauses {
@@ -45,26 +50,49 @@ impl Pauses {
         self.taken.values().map(|it| (*it.order, &it.signed))
     }
 
-    /// The orders that a boat obeys. Without the voided ones, every staged boat would switch in the moment between a
-    /// planned rotation and shore's new signature.
-    pub fn obeyed(&self) -> impl Iterator<Item = PauseOrder> {
-        self.iter().map(|(order, _)| order).chain(self.voided.values().map(|&(order, _)| order))
+    pub fn voided(&self, release: ReleaseId) -> Option<&Voided> {
+        self.voided.get(&release)
     }
 
-    /// Returns the order that the bytes claim to be, and how it compares with the one that was held.
+    /// The orders that a boat obeys.
+    pub fn obeyed(&self) -> impl Iterator<Item = PauseOrder> {
+        self.iter().map(|(order, _)| order).chain(self.voided.values().map(|it| it.order))
+    }
+
+    /// Takes an order from the boat's own record, which may have been voided since the boat took it.
+    pub fn recall_if_voided(&mut self, now: Time, ledgers: &Ledgers, signed: &Bytes) {
+        if let Ok(order) = PauseOrder::claimed(signed)
+            && !self.taken.contains_key(&order.release)
+            && PauseOrder::verify(signed, ledgers.trust()).is_err()
+        {
+            self.voided.insert(order.release, Voided { order, signed: signed.clone(), since: now });
+            self.review(now, ledgers);
+        }
+    }
+
+    /// Returns the order that the bytes claim to be, and how it compares with the one that was held. A voided one is earlier
+    /// than any that stands.
     pub fn hear(&mut self, now: Time, ledgers: &Ledgers, signed: &Bytes) -> Option<(PauseOrder, Heard)> {
         self.review(now, ledgers);
         let claimed = PauseOrder::claimed(signed).ok()?;
-        let own = self.get(claimed.release).map(|(own, _)| own);
+        let held = self.get(claimed.release);
+        let own = held.map(|(own, _)| own);
+        let own_bytes = held.map(|(_, it)| it).or(self.voided(claimed.release).map(|it| &it.signed));
         match own {
-            Some(own) if own.rank() == claimed.rank() => return Some((claimed, Heard::TheSame)),
+            _ if own_bytes == Some(signed) => return Some((claimed, Heard::TheSame)),
             Some(own) if own.rank() > claimed.rank() => return Some((claimed, Heard::Earlier)),
             _ if release_of(&claimed, ledgers).is_some_and(|(_, it)| ledgers.is_rolled_back(it)) => {
                 return None;
             }
             _ => {}
         }
-        let order = PauseOrder::verify(signed, ledgers.trust()).ok()?;
+        let Ok(order) = PauseOrder::verify(signed, ledgers.trust()) else {
+            return own.map(|_| (claimed, Heard::Earlier));
+        };
+        // Each shore signs under a warrant of its own.
+        if own.is_some_and(|own| own.rank() == claimed.rank()) {
+            return Some((claimed, Heard::TheSame));
+        }
         let had_changed = std::mem::replace(&mut self.has_changed, true);
         self.voided.remove(&order.release);
         self.taken.insert(order.release, Taken { order, signed: signed.clone() });
@@ -77,18 +105,24 @@ impl Pauses {
         Some((claimed, if is_an_edition { Heard::NewEdition } else { Heard::NewOrder }))
     }
 
-    /// Drops what a rotation has voided, and the orders for releases that no boat can switch to.
+    /// Sets aside what a rotation has voided, and drops the orders for releases that no boat can switch to.
     pub fn review(&mut self, now: Time, ledgers: &Ledgers) {
-        let (before, trust) = (self.taken.len(), ledgers.trust());
+        let (before, trust) = (self.taken.len() + self.voided.len(), ledgers.trust());
         if std::mem::replace(&mut self.epoch, trust.epoch()) != trust.epoch() {
-            let (void, sound) = std::mem::take(&mut self.taken)
-                .into_iter()
-                .partition(|(_, it)| PauseOrder::verify(&it.signed, trust).is_err());
-            self.taken = sound;
-            let until = now + timers::VOIDED_PAUSE_LINGERS;
-            self.voided.extend(BTreeMap::into_iter(void).map(|(release, it)| (release, (*it.order, until))));
+            // A boat with an old data folder can have saved an order before the rotation that makes it good.
+            let voided = std::mem::take(&mut self.voided).into_values().map(|it| (it.order, it.signed));
+            let taken = std::mem::take(&mut self.taken).into_values().map(|it| (*it.order, it.signed));
+            for (order, signed) in voided.chain(taken) {
+                match PauseOrder::verify(&signed, trust) {
+                    Ok(order) => _ = self.taken.insert(order.release, Taken { order, signed }),
+                    Err(_) => _ = self.voided.insert(order.release, Voided { order, signed, since: now }),
+                }
+            }
         }
-        self.voided.retain(|_, (_, until)| now < *until);
+        let is_live = |order: &PauseOrder| {
+            release_of(order, ledgers).is_some_and(|(ledger, it)| !ledger.is_rolled_back(it))
+        };
+        self.voided.retain(|_, it| it.order.is_a_pause() && is_live(&it.order));
 
         let mut unknown = Vec::new();
         self.taken.retain(|&id, it| match release_of(&it.order, ledgers) {
@@ -100,7 +134,7 @@ impl Pauses {
         });
         unknown.sort_unstable();
         unknown.iter().rev().skip(MOST_UNKNOWN).for_each(|(_, id)| _ = self.taken.remove(id));
-        self.has_changed |= self.taken.len() != before;
+        self.has_changed |= self.taken.len() + self.voided.len() != before;
     }
 
     pub fn has_unsaved(&self) -> bool {
@@ -109,8 +143,9 @@ impl Pauses {
 
     /// What the boat is to save, if that has changed.
     pub fn take_unsaved(&mut self) -> Option<Vec<Bytes>> {
-        std::mem::take(&mut self.has_changed)
-            .then(|| self.taken.values().map(|it| it.signed.clone()).collect())
+        let signed =
+            self.taken.values().map(|it| &it.signed).chain(self.voided.values().map(|it| &it.signed));
+        std::mem::take(&mut self.has_changed).then(|| signed.cloned().collect())
     }
 }
 

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftnet_base::{Rng, Time};
-use driftnet_release::{BoatId, PauseOrder, PauseReceipt, Release, ReleaseId, TrackName, Trust, Version};
+use driftnet_release::{
+    BoatId, PauseOrder, PauseReceipt, Release, ReleaseId, TrackName, Trust, Version, VoidedPause,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
@@ -43,6 +45,8 @@ pub(super) struct PauseOrders {
     /// The pauses that stop this boat, unless it is already switching.
     obeyed: Vec<PauseOrder>,
     receipts: Receipts,
+    /// When to tell shore of the voided pauses among them.
+    voided_receipts: Receipts,
     rng: Rng,
 }
 
@@ -52,7 +56,16 @@ struct Voice {
     tellings: Vec<Telling>,
     turns: Turns,
     /// Whether the order is a pause of a live release. A newer release does not end that, since a boat may give it up.
+    /// A voided pause is told only by a boat that it stops, so that a neighbour with a later order corrects that boat.
     binds: bool,
+}
+
+impl Voice {
+    fn new(now: Time, interfaces: &Interfaces, rng: &mut Rng, told_as: Heard, binds: bool) -> Self {
+        let mut tellings = interfaces.each(|_| Telling::default());
+        tellings.iter_mut().for_each(|it| it.hear(now, rng, told_as));
+        Self { tellings, turns: Turns::default(), binds }
+    }
 }
 
 impl PauseOrders {
@@ -65,6 +78,7 @@ impl PauseOrders {
             remind_again_at: Time::default(),
             obeyed: Vec::new(),
             receipts: Receipts::default(),
+            voided_receipts: Receipts::default(),
             rng: Rng::with_seed(seed.rotate_left(17)),
         }
     }
@@ -97,7 +111,10 @@ impl Node {
 
     /// Takes up the orders in the boat's service record. Its neighbours have had their burst.
     pub(super) fn recall_pauses(&mut self, saved: &[Bytes]) {
-        saved.iter().for_each(|signed| _ = self.compare_pause(signed, false));
+        for signed in saved {
+            self.compare_pause(signed, false);
+            self.pauses.held.recall_if_voided(self.cx.now, &self.ledgers, signed);
+        }
     }
 
     /// Call for each message from a neighbour.
@@ -144,10 +161,8 @@ impl Node {
         let (order, heard) = pauses.held.hear(cx.now, ledgers, signed)?;
         if matches!(heard, Heard::NewOrder | Heard::NewEdition) {
             let binds = order.is_a_pause() && release_of(&order, ledgers).is_some();
-            let mut voice =
-                Voice { tellings: interfaces.each(|_| Telling::default()), turns: Turns::default(), binds };
             let told_as = if is_news { Heard::NewOrder } else { Heard::NewEdition };
-            voice.tellings.iter_mut().for_each(|it| it.hear(cx.now, &mut pauses.rng, told_as));
+            let voice = Voice::new(cx.now, interfaces, &mut pauses.rng, told_as, binds);
             pauses.voices.insert(order.release, voice);
             if is_news && binds && heard == Heard::NewOrder && cx.now >= pauses.burst_again_at {
                 pauses.burst_again_at = cx.now + timers::PAUSE_BURST_GAP;
@@ -174,7 +189,8 @@ impl Node {
                     turns.on(interface).get_or_insert_default();
                 }
                 if turns.take(cx, interface, Class::Witness)
-                    && let Some((_, signed)) = held.get(release)
+                    && let Some(signed) =
+                        held.get(release).map(|(_, it)| it).or(held.voided(release).map(|it| &it.signed))
                 {
                     interface.send(cx, Class::Witness, None, &[Message::Pause(signed.clone())]);
                 }
@@ -184,17 +200,22 @@ impl Node {
 
     /// Brings the tracks into line with the pauses. Call before a detector is given a command.
     pub(super) fn review_pauses(&mut self) {
-        let Self { cx, ledgers, pauses: PauseOrders { held, voices, .. }, .. } = self;
-        held.review(cx.now, ledgers);
-        voices.retain(|&release, voice| {
-            let order = held.get(release).map(|(order, _)| order);
-            voice.binds = order.is_some_and(|it| it.is_a_pause() && release_of(&it, ledgers).is_some());
-            order.is_some()
-        });
-        let (orders, mut obeyed) = (Vec::from_iter(held.obeyed()), Vec::new());
-        if !cx.id.is_shore() {
+        self.pauses.held.review(self.cx.now, &self.ledgers);
+        let (orders, mut obeyed) = (Vec::from_iter(self.pauses.held.obeyed()), Vec::new());
+        if !self.cx.id.is_shore() {
             self.with_each_track(|track, shared| obeyed.extend(track.obey_pauses(shared, &orders)));
         }
+        let Self { cx, interfaces, ledgers, pauses: PauseOrders { held, voices, rng, .. }, .. } = self;
+        for order in &obeyed {
+            let new = || Voice::new(cx.now, interfaces, rng, Heard::NewEdition, true);
+            voices.entry(order.release).or_insert_with(new);
+        }
+        voices.retain(|&release, voice| {
+            let order = held.get(release).map(|(order, _)| order);
+            voice.binds = order.is_some_and(|it| it.is_a_pause() && release_of(&it, ledgers).is_some())
+                || obeyed.iter().any(|it| it.release == release);
+            order.is_some() || voice.binds
+        });
         self.pauses.obeyed = obeyed;
     }
 
@@ -215,6 +236,22 @@ impl Node {
                 PauseReceipt { boat: cx.id, boot, epoch, release, number }.sign(key, ledgers.trust());
             router.relay.post(cx, interfaces.homeward(), Envelope { priority, report });
         }
+        let voided = |it: &PauseOrder| {
+            pauses.held.voided(it.release).filter(|it| cx.now - it.since >= timers::VOIDED_PAUSE_DELAY)
+        };
+        let orders = Vec::from_iter(pauses.obeyed.iter().filter_map(voided).map(|it| it.order));
+        for (order, priority) in pauses.voided_receipts.take_due(cx.now, epoch, &orders, router.prompts()) {
+            let Some(order) = pauses.held.voided(order.release).map(|it| it.signed.clone()) else { continue };
+            let report = VoidedPause { boat: cx.id, order }.sign(key, ledgers.trust());
+            router.relay.post(cx, interfaces.homeward(), Envelope { priority, report });
+        }
+    }
+
+    /// The versions that a voided pause keeps this boat from.
+    pub(super) fn describe_voided_pauses(&self, track: TrackName) -> Vec<Version> {
+        let is_shown = |it: &&PauseOrder| it.track == track && self.pauses.held.voided(it.release).is_some();
+        let shown = self.pauses.obeyed.iter().filter(is_shown);
+        shown.filter_map(|it| Some(release_of(it, &self.ledgers)?.1.version)).collect()
     }
 
     pub(super) fn describe_pauses(&self, track: TrackName) -> Vec<PauseStatus> {

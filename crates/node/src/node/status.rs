@@ -62,6 +62,9 @@ pub struct Status {
     pub air_order: Option<AirOrderStatus>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pauses: Vec<super::PauseStatus>,
+    /// The versions that this boat is kept from by a pause which a rotation has voided, and shore has yet to repeat or end.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voided_pauses: Vec<Version>,
     /// How often the transfers of all radios have noted each event, as `event` or `event.reason`.
     /// See docs/internals/transfer.md.
     pub transfer: BTreeMap<String, u64>,
@@ -165,6 +168,7 @@ impl Node {
             may_switch: track.may_switch(self.cx.now),
             air_order: self.air_order().filter(|it| it.left_s > 0),
             pauses: self.describe_pauses(name),
+            voided_pauses: self.describe_voided_pauses(name),
             transfer,
             releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
         }

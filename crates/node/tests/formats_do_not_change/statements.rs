@@ -189,6 +189,11 @@ fn every_kind_of_signed_statement() {
             }
             .sign(&auk, &fleet.trust),
         ),
+        (
+            "voided_pause",
+            VoidedPause { boat: BoatId(1), order: pause.sign(&fleet.rollout_key, &fleet.trust) }
+                .sign(&auk, &fleet.trust),
+        ),
     ];
 
     expect_vectors("statements.txt", vectors);

@@ -64,6 +64,46 @@ fn a_new_rollout_key_voids_a_pause_and_no_other_key_gives_one() {
     assert!(is_stopped_after(&mut boat, &by_the_next));
 }
 
+/// The boat hears a rotation that keeps its stage. Returns the new rollout key.
+fn rotate(boat: &mut Bench, release: &Release) -> Secret<role::Rollout> {
+    let next = Secret::<role::Rollout>::from_seed([4; 32]);
+    let keys = Keys { rollout: next.public(), ..FLEET.trust.keys() };
+    let (releases, stages) =
+        ([(release.version, release.id())].into(), [FLEET.stage(release, 100.0).id].into());
+    boat.hear(&Change::Rotate(Rotation { keys, releases, stages }).sign(&FLEET.root, &FLEET.trust).unwrap());
+    boat.pass(3);
+    next
+}
+
+#[test]
+fn a_voided_pause_holds_until_an_order_under_the_new_key_whatever_its_number() {
+    let (mut boat, release) = staged();
+    let thiefs = signed(&release, u32::MAX, Stops::All);
+    assert!(is_stopped_after(&mut boat, &thiefs));
+    let next = rotate(&mut boat, &release);
+    boat.pass(300);
+    let mut boat = boat.restart();
+    is_stopped_after(&mut boat, &signed(&release, u32::MAX, Stops::Nobody));
+    assert_eq!(boat.node.status().voided_pauses, [release.version]);
+
+    let end = order(release.id(), 0, Stops::Nobody).sign(&next, &FLEET.trust);
+    assert!(!is_stopped_after(&mut boat, &end));
+    let mut boat = boat.restart();
+    boat.pass(100);
+    boat.take_said();
+    assert!(!is_stopped_after(&mut boat, &thiefs));
+    assert_eq!(boat.node.status().voided_pauses, []);
+    assert!(boat.take_said().contains(&Message::Pause(end)), "the neighbour is not told of the resume");
+}
+
+#[test]
+fn a_retired_key_stops_no_boat_that_it_had_not_stopped() {
+    let (mut boat, release) = staged();
+    rotate(&mut boat, &release);
+    assert!(!is_stopped_after(&mut boat, &signed(&release, 1, Stops::All)));
+    assert_eq!(boat.node.status().voided_pauses, []);
+}
+
 #[test]
 fn orders_for_unknown_releases_are_bounded_and_push_out_no_other() {
     let (mut boat, release) = staged();

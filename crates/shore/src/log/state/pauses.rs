@@ -20,6 +20,9 @@ pub(crate) struct LoggedPause {
     pub release: Option<ReleaseId>,
     pub number: u32,
     pub stops: Stops,
+    /// The order is from before a restore, so the log may have lost a later one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_old: bool,
 }
 
 impl LoggedPause {
@@ -37,16 +40,21 @@ impl Pauses {
             release: last.and_then(|it| it.release),
             number: last.map_or(0, |it| it.number).saturating_add(1),
             stops,
+            may_be_old: false,
         };
         let order = match (entry.basis.pause.as_deref(), &entry.action, entry.basis.own_stage.as_deref()) {
             (Some(&PauseOrder { release, number, stops, .. }), ..) => {
-                Some(LoggedPause { release: Some(release), number, stops })
+                Some(LoggedPause { release: Some(release), number, stops, may_be_old: false })
             }
             (_, AuditAction::Paused, _) => entry.who.is_some().then(|| next(Stops::All)),
             (_, AuditAction::Resumed, _) => pause.map(|_| next(Stops::Nobody)),
             (_, AuditAction::Staged { by: Author::Operator, .. }, Some(stage)) if !stage.is_repeat => pause
                 .filter(|it| it.release.is_none_or(|release| release == stage.release))
                 .map(|it| LoggedPause { stops: Stops::AllButStagedBy(stage.signed_at), ..it }),
+            (_, AuditAction::Restored, _) => {
+                self.0.values_mut().for_each(|it| it.may_be_old = true);
+                None
+            }
             (_, AuditAction::RolledBack { .. } | AuditAction::Withdrawn { .. }, _) => {
                 self.0.remove(&version);
                 None
@@ -58,7 +66,7 @@ impl Pauses {
 
     fn take(&mut self, version: Version, order: LoggedPause) {
         let own = self.0.entry(version).or_insert(order);
-        if order.rank() > own.rank() {
+        if (order.rank(), order.may_be_old) > (own.rank(), own.may_be_old) {
             *own = order;
         }
     }
