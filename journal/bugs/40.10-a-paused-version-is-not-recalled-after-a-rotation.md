@@ -19,6 +19,9 @@ again once a boat reports that it took the version by that stage or a later one.
 `a_voided_stage_costs_no_baseline`, and `and_is_recalled_meanwhile_if_it_falls_sick`, which was expected to fail. That last one passed with the first
 attempt too, since its boats never see the gap.
 
+The set-up of `a_stage_that_a_rotation_voided_counts_though_another_of_its_share_was_signed` relied on the bug to keep a stage void. It now also restarts shore
+before the rotation, so that shore has no report of the boat that ran the version. Its other steps and its demand are unchanged.
+
 **Cost.** Up to six more baselines in a boat's file of measurements, whose format is unchanged. Reports are no larger.
 
 **What is left.** A boat on 0.4.0 still drops its baselines. A stage from before `revoke shore`, or one that shore's log has lost, is not signed again,

@@ -402,16 +402,19 @@ fn a_stage_that_a_rotation_voided_counts_though_another_of_its_share_was_signed(
     let mut harbour = Harbour::running(&["auk", "brant"]);
     harbour.publish(2);
     harbour.at_shore("export records --records-only");
-    // Shore does not sign the stages of a paused version again.
     harbour.at_shore("rollout 2 --stages 50,100 --gate --exclude auk");
     harbour.wait_running("brant", 2);
     harbour.at_shore("rollout 2 pause");
     harbour.stop("brant", Signal::KILL);
+    // Brant's last report would keep it listed, and would have shore sign the paused version's stage again.
+    let restart = |harbour: &mut Harbour| {
+        ["shore", "auk"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+        ["shore", "auk"].iter().for_each(|station| harbour.start(station));
+    };
+    restart(&mut harbour);
     harbour.ok("rotate --fleet fleet --records records release");
     harbour.at_shore("import fleet/amendments --withdraw");
-    // Brant's last report would keep it listed.
-    ["shore", "auk"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
-    ["shore", "auk"].iter().for_each(|station| harbour.start(station));
+    restart(&mut harbour);
     harbour.at_shore("stage 2 --percent 50 --pin auk");
     harbour.at_shore("rollback 2");
     wait_listed(&harbour, &[2]);
