@@ -35,7 +35,8 @@ impl Listener {
     }
 
     fn hear_all(&mut self, numbers: std::ops::Range<usize>, half: Option<Half>) {
-        for symbol in self.symbols[numbers].to_vec() {
+        for number in numbers {
+            let symbol = self.symbols[number].clone();
             self.hear(half.and_then(|half| symbol.only(half)).unwrap_or(symbol));
         }
     }
