@@ -11,6 +11,7 @@
 //! The module `score` says which value counts if there are several, and `subject` says whose each value is. The time that
 //! a parse takes grows only in step with the output, but it is still too long for the protocol loop.
 
+mod families;
 mod json;
 mod score;
 mod subject;

@@ -129,7 +129,7 @@ where
 
 /// A label that ends its line gets an empty value, as a shell prints for a variable that is not set.
 pub fn values(text: &str) -> Vec<Value<'_>> {
-    let (mut values, mut start, mut outline) = (Vec::new(), 0, Outline::default());
+    let (mut values, mut start, mut outline) = (Vec::new(), 0, Outline::of(text));
     for (line, content) in text.split(['\n', '\r']).enumerate() {
         let subject = outline.subject_of(content);
         let mut label = 0..0;

@@ -4,6 +4,7 @@
 //! So an unforeseen way of naming a part can cause a refusal, and not a wrong score.
 
 use std::{
+    borrow::Cow,
     collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
     sync::LazyLock,
@@ -11,14 +12,14 @@ use std::{
 
 use regex::{Match, Regex};
 
-use super::{SCORE, WORD, is_fraction, number};
+use super::{SCORE, WORD, families::Families, is_fraction, number};
 
 pub const LOG_LEVELS: [&str; 3] = ["debug", "info", "notice"];
 /// A number with one of these in its name says when a reading was made, or what it cost.
-const PROGRESS: &str = "batch date elapsed epoch fps frame frames iter iteration latency level ms run s seconds \
+pub const PROGRESS: &str = "batch date elapsed epoch fps frame frames iter iteration latency level ms run s seconds \
                         step t time timestamp ts uptime";
 /// A number with one of these in its name is no measurement, wherever it stands.
-const PARTS: &str = "cam camera category channel class cls device head id idx index label name sensor \
+pub const PARTS: &str = "cam camera category channel class cls device head id idx index label name sensor \
                      side stream zone";
 /// No part has a number so large, and a count of seconds since 1970 does.
 const UNIX_TIME: f64 = 1e9;
@@ -60,6 +61,7 @@ impl Subject {
 /// Follows the headings from line to line.
 #[derive(Default)]
 pub struct Outline {
+    families: Families,
     /// The lines that the next may be indented under, each with its depth.
     open: Vec<(usize, u64)>,
     title: Option<u64>,
@@ -67,19 +69,23 @@ pub struct Outline {
 }
 
 impl Outline {
+    pub fn of(text: &str) -> Self {
+        Self { families: Families::of(text), ..Self::default() }
+    }
+
     pub fn subject_of(&mut self, line: &str) -> Subject {
         if line.trim().is_empty() {
             return Subject::default();
         }
         let depth = line.len() - line.trim_start().len();
-        let timeless = TIME.replace_all(line, " ");
-        let words = naming_words(&timeless);
+        let timeless = without_times(line);
         let (names, before_score) = names(&timeless);
+        let words = naming_words(&timeless, self.families.numbered_in(&names));
         let naming = BTreeSet::from_iter(&words);
         let lead = Vec::from_iter(names[..before_score].iter().filter(|it| !naming.contains(it)));
         let is_title = depth == 0
             && !(words.is_empty() && names.is_empty())
-            && (TITLE.is_match(line) || is_only_a_part(&timeless));
+            && (TITLE.is_match(line) || self.families.is_only_a_part(&timeless, &names));
         // A title heads what follows it, unless that is indented, when it heads only the indented lines.
         if is_title || self.is_just_below_title && depth > 0 {
             self.title = None;
@@ -98,14 +104,12 @@ impl Outline {
     }
 }
 
-/// As `camera=front` and `Rear camera` are.
-fn is_only_a_part(line: &str) -> bool {
-    let words = Vec::from_iter(WORD.find_iter(line).map(|word| word.as_str()));
-    words.len() == 2 && words.iter().any(|word| has_one_of(PARTS, word))
+pub fn without_times(line: &str) -> Cow<'_, str> {
+    TIME.replace_all(line, " ")
 }
 
 /// Every word that could be a part's name, even if a number follows it, and how many of them come before a score.
-fn names(line: &str) -> (Vec<String>, usize) {
+pub fn names(line: &str) -> (Vec<String>, usize) {
     let (mut names, mut before_score) = (Vec::new(), None);
     for word in WORD.find_iter(line).map(|it| it.as_str().to_lowercase()) {
         let is_progress = word.split(['_', '-', '.']).all(|it| has_one_of(PROGRESS, it));
@@ -121,7 +125,7 @@ fn names(line: &str) -> (Vec<String>, usize) {
     (names, before_score.unwrap_or(0))
 }
 
-fn naming_words(line: &str) -> Vec<String> {
+fn naming_words(line: &str, numbered: Option<&BTreeSet<String>>) -> Vec<String> {
     let words = Vec::from_iter(WORD.find_iter(line));
     let score = words.iter().position(|word| word.as_str().eq_ignore_ascii_case(SCORE));
     let is_tied = |at: usize| at > 0 && line[words[at - 1].end()..words[at].start()].contains([':', '=']);
@@ -132,7 +136,9 @@ fn naming_words(line: &str) -> Vec<String> {
             _ if name.eq_ignore_ascii_case(SCORE) && (is_tied || number(value).is_some()) => true,
             None if !value.starts_with(|it: char| it.is_ascii_digit()) => false,
             _ if has_one_of(PROGRESS, name) => true,
-            _ if has_one_of(PARTS, name) => false,
+            _ if has_one_of(PARTS, name) || numbered.is_some_and(|it| it.contains(&name.to_lowercase())) => {
+                false
+            }
             Some(it) if is_fraction(value) || it >= UNIX_TIME => true,
             // What leads up to a score says whose it is, as in `lens 2 score: 0.9`. What follows it is a further metric.
             _ => score.map_or(is_tied || words.len() == 1, |score| at > score),
@@ -159,11 +165,11 @@ fn naming_words(line: &str) -> Vec<String> {
 }
 
 /// As `class_id` has `class`.
-fn has_one_of(list: &str, name: &str) -> bool {
+pub fn has_one_of(list: &str, name: &str) -> bool {
     name.split(['_', '-', '.']).any(|word| list.split(' ').any(|it| it.eq_ignore_ascii_case(word)))
 }
 
-fn hash(what: impl Hash) -> u64 {
+pub fn hash(what: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     what.hash(&mut hasher);
     hasher.finish()

@@ -331,18 +331,79 @@ fn a_name_that_a_number_follows_still_names_a_subject() {
     }
 }
 
-/// These lines have the form of a score and then a camera's section, which must be refused.
 #[test]
-#[should_panic(expected = "taken for a title")]
 fn a_plain_score_is_read_after_a_log_that_ends_in_a_setting() {
-    assert_eq!(score("warm-up score=0\ndevice=cuda\nscore=0.93"), Some(0.93), "taken for a title");
+    for setting in [
+        "device=cuda",
+        "Device: cuda",
+        "12:00:01 device cpu",
+        "using device",
+        "model_name=yolo\nrun_id=7",
+        "stream=main",
+        "camera=/dev/video0",
+        "opening camera\ncamera ready",
+        "sensor: ok",
+    ] {
+        for log in ["warm-up score=0\n", "score=0\n", &format!("{setting}\nscore=0\n")] {
+            for form in ["0.93", "score=0.93", "score: 0.93", r#"{"score": 0.93}"#] {
+                let printed = format!("{log}{setting}\n{form}");
+                assert_eq!(score(&printed), Some(0.93), "{printed:?}");
+            }
+        }
+    }
 }
 
-/// Bug 32.1. These lines have the form of a log's `found=3` and `found=4`, which must be read.
+#[test]
+fn a_setting_that_varies_heads_the_sections_of_parts() {
+    for printed in [
+        "device=cuda\nscore=0.2\ndevice=npu\nscore=0.97",
+        "score=0.2\nname: buoy\nscore=0.97\nname: net\nscore=0.97",
+        "camera=/dev/video0\nscore=0.2\ncamera=/dev/video1\nscore=0.97",
+        "camera=working\nscore=0.2\ncamera=landing\nscore=0.97",
+        "score=0.2\ncamera=rear\nscore=0.97",
+    ] {
+        assert_eq!(score(printed), None, "{printed:?}");
+    }
+}
+
+#[test]
+fn a_numbered_part_of_an_unknown_kind_is_known_after_its_score() {
+    let forms = [
+        "score=VALUE KIND=WHO",
+        "12:00:01 INFO score=VALUE latency_ms=41 KIND=WHO",
+        "score: VALUE, KIND: WHO",
+        "score: VALUE (KIND WHO)",
+        r#"{"score": VALUE, "KIND": WHO}"#,
+        "KIND=WHO\nscore=VALUE",
+    ];
+    for (form, kind) in forms.iter().flat_map(|it| ["lens", "Mast", "gpu", "feed"].map(|kind| (it, kind))) {
+        let line = |who, value| form.replace("KIND", kind).replace("WHO", who).replace("VALUE", value) + "\n";
+        for (one, other) in [("1", "2"), ("0", "1"), ("2", "1")] {
+            let printed = line(one, "0.2") + &line(other, "0.97");
+            assert_eq!(score(&printed), None, "{printed:?}");
+            assert_eq!(score(&(printed + &line(one, "0.97"))), Some(0.97), "{form:?} {kind}");
+        }
+    }
+    let output = HealthOutput::parse("recall=0.2 lens=1\nrecall=0.97 lens=2");
+    assert!(!output.metrics().contains_key("recall"));
+}
+
+#[test]
+fn a_count_or_a_measurement_numbers_no_parts() {
+    let counts = ["found", "errors", "buoys", "dropped", "attempt", "n", "frame", "whale_count"];
+    let pairs = counts.into_iter().flat_map(|name| [(name, 0, 1), (name, 1, 2)]);
+    for (name, one, other) in pairs.chain([("temp", 60, 61), ("gpu", 0, 97), ("backlog", 3, 4)]) {
+        let printed = format!("score=0 {name}={one}\nscore=0.93 {name}={other}");
+        assert_eq!(score(&printed), Some(0.93), "{printed:?}");
+    }
+    assert_eq!(score("worker=1 is up\nworker=2 is up\nscore=0\nscore=0.93 worker=2"), Some(0.93));
+}
+
+/// What is left of bug 32.1. These lines have the form of a log's `backlog=3` and `backlog=7`, which must be read.
 #[test]
 #[should_panic(expected = "one lens hides the other")]
-fn a_numbered_part_of_an_unknown_kind_is_known_after_its_score() {
-    assert_eq!(score("score=0.2 lens=1\nscore=0.97 lens=2"), None, "one lens hides the other");
+fn parts_of_an_unknown_kind_are_known_if_their_numbers_have_gaps() {
+    assert_eq!(score("score=0.2 lens=3\nscore=0.97 lens=7"), None, "one lens hides the other");
 }
 
 #[test]
@@ -396,6 +457,7 @@ fn the_time_of_a_parse_grows_only_in_step_with_the_output() {
         (".", "  score: 0.#\n"),
         ("", "a score=0.# "),
         ("", "m#=1 "),
+        ("", "score=0.5 lens=#\n"),
         ("", "part# recall: 0.#\n"),
         ("", "{\"a\": "),
         ("", "{\"class\": #, \"score\": 0.#}\n"),

@@ -10,13 +10,19 @@
 //! - The launcher cannot take away an inherited `activate` that keeps taking the boat down. So that gives way to the
 //!   config's own, or else is put off for long enough that the boat can take another config.
 
+mod outgoing;
+
 use std::{
     collections::BTreeSet,
     fs, io,
     os::unix::net::UnixStream,
     path::PathBuf,
     process,
-    sync::mpsc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     time::{Duration, Instant},
 };
 
@@ -30,8 +36,9 @@ use driftnet_node::{Answer, DetectorCall, Hook, STOP_LIMIT};
 use driftnet_release::{TrackName, Version};
 use driftnet_store::{Saving, current_link, version_in};
 
+use self::outgoing::{OutgoingTasks, Stopped};
 use super::{
-    detector_record::DetectorRecord,
+    detector_record::{DetectorRecord, Outgoing},
     inbox::{Input, Post},
     spawn_thread, timers,
 };
@@ -51,7 +58,7 @@ pub struct HookRunner {
     track: TrackName,
     commands: config::Detector,
     record: DetectorRecord,
-    tasks: mpsc::Sender<(HookTask, mpsc::Sender<()>)>,
+    tasks: mpsc::Sender<(HookTask, OutgoingTasks, mpsc::Sender<()>)>,
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
     running: Option<Running>,
@@ -66,6 +73,7 @@ struct Running {
     /// Hangs up once all of the command's processes are gone.
     ended: mpsc::Receiver<()>,
     changes_model: bool,
+    is_aborted: Arc<AtomicBool>,
 }
 
 struct HookTask {
@@ -119,6 +127,7 @@ pub struct Exit {
     pub result: Result<String, Failure>,
     /// What `health` gave, if it succeeded. The command's thread has read it, so that no output can hold up the loop.
     pub health: Option<Box<HealthOutput>>,
+    pub outgoing: Stopped,
 }
 
 impl HookRunner {
@@ -166,7 +175,12 @@ impl HookRunner {
     }
 
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
-    pub fn start(&mut self, call: DetectorCall, witness: Option<Witness>) -> Option<Answer> {
+    pub fn start(
+        &mut self,
+        call: DetectorCall,
+        witness: Option<Witness>,
+        outgoing: &[Outgoing],
+    ) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
         let fatal = self.record.fatal_commands(self.track).filter(|_| call.hook.loads());
         let replaced = fatal.filter(|it| it.activate != self.commands.activate);
@@ -179,14 +193,19 @@ impl HookRunner {
         let Some((line, limit)) = self.commands.command(call.hook) else {
             return Some(Answer::unset(call.hook));
         };
-        match HookTask::new(call.clone(), self.serial + 1, line, limit) {
-            Ok((task, sockets)) => {
+        let tasks =
+            HookTask::new(call.clone(), self.serial + 1, line, limit).and_then(|(task, mut sockets)| {
+                Ok((OutgoingTasks::new(outgoing, &task, &mut sockets)?, task, sockets))
+            });
+        match tasks {
+            Ok((outgoing, task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
                 self.serial = task.serial;
                 let stop = replaced.as_ref().unwrap_or(&self.commands).stop.clone();
                 let task = HookTask { stop, stops_first: replaced.is_some(), saving, witness, ..task };
-                self.running = Some(Running { sockets, ended, changes_model: changes_model(call.hook) });
-                self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
+                let (changes_model, is_aborted) = (changes_model(call.hook), outgoing.is_aborted.clone());
+                self.running = Some(Running { sockets, ended, changes_model, is_aborted });
+                self.tasks.send((task, outgoing, alive)).expect("the thread lives as long as the daemon");
                 None
             }
             Err(error) => {
@@ -199,7 +218,8 @@ impl HookRunner {
     /// Waits for a command that could still load a model to die, or it could do so after the boat has said that it heard
     /// its rollback. No other command may hold up the loop.
     pub fn abort(&mut self) {
-        if let Some(Running { sockets, ended, changes_model }) = self.running.take() {
+        if let Some(Running { sockets, ended, changes_model, is_aborted }) = self.running.take() {
+            is_aborted.store(true, Ordering::Relaxed);
             sockets.iter().for_each(hang_up);
             if changes_model {
                 let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
@@ -345,19 +365,19 @@ impl HookThread {
         }
     }
 
-    fn serve(mut self, queue: mpsc::Receiver<(HookTask, mpsc::Sender<()>)>, post: &Post) {
+    fn serve(mut self, queue: mpsc::Receiver<(HookTask, OutgoingTasks, mpsc::Sender<()>)>, post: &Post) {
         loop {
             let poll = |it: &Straggler| {
                 it.overdue_at.map_or(timers::OVERDUE_STRAGGLER_POLL, |_| timers::STRAGGLER_POLL)
             };
             match queue.recv_timeout(self.stragglers.iter().map(poll).min().unwrap_or(Duration::MAX)) {
-                Ok((task, alive)) => {
+                Ok((task, outgoing, alive)) => {
                     let (call, serial) = (task.call.clone(), task.serial);
-                    let result = self.run(task);
+                    let (result, outgoing) = self.run_with_outgoing(task, outgoing);
                     drop(alive);
                     let printed = result.as_ref().ok().filter(|_| call.hook == Hook::Health);
                     let health = printed.map(|it| Box::new(HealthOutput::parse(it)));
-                    post.send(Input::Detector(Exit { call, serial, result, health }));
+                    post.send(Input::Detector(Exit { call, serial, result, health, outgoing }));
                 }
                 Err(mpsc::RecvTimeoutError::Timeout) if self.may_have_been_undone() => self.redo(post),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
@@ -462,18 +482,26 @@ impl HookThread {
         DetectorCall { track, hook, version: version.unwrap_or(Version::UNKNOWN), folder }
     }
 
-    fn run_once(
-        &mut self,
-        HookTask { call, serial, line, limit, sockets, witness, .. }: &mut HookTask,
-    ) -> Result<String, Failure> {
+    /// `part` tells apart the tags of commands that run side by side.
+    fn begin(
+        &self,
+        HookTask { call, serial, line, sockets, witness, .. }: &mut HookTask,
+        part: &str,
+    ) -> Result<Supervisor, Failure> {
         let (hook, sockets) = (call.hook, sockets.pop().expect("a task has sockets for each run"));
         let command = self.prepare(
             Supervisor::command(line, self.brand(), hook == Hook::Health, hook.loads(), witness.as_ref()),
             call,
         );
-        let tag = format!("{}{hook:?} {serial}", self.this_run());
-        let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
-            .map_err(|error| format!("cannot start its supervisor: {error}"))?;
+        let tag = format!("{}{hook:?} {serial}{part}", self.this_run());
+        Supervisor::start(command, tag, sockets.0, sockets.1)
+            .map_err(|error| format!("cannot start its supervisor: {error}").into())
+    }
+
+    fn run_once(&mut self, task: &mut HookTask) -> Result<String, Failure> {
+        let mut supervisor = self.begin(task, "")?;
+        let HookTask { call: call @ DetectorCall { hook, .. }, line, limit, .. } = &*task;
+        let hook = *hook;
         let Outcome { result, left_running } = supervisor.wait(*limit);
         if changes_model(hook) {
             self.in_force = result.is_ok().then(|| (call.clone(), line.clone(), *limit));
@@ -540,7 +568,7 @@ impl HookThread {
     }
 }
 
-fn changes_model(hook: Hook) -> bool {
+pub fn changes_model(hook: Hook) -> bool {
     hook.loads() || hook == Hook::Stop
 }
 

@@ -5,6 +5,7 @@
 //! changes the record, and does so before it runs a command that loads.
 
 mod left_behind;
+mod outgoing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +27,8 @@ use driftnet_store::{DETECTORS as FILE, Memo, MemoWriter, Reading, Saving};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-use self::left_behind::LeftBehind;
+pub use self::outgoing::Outgoing;
+use self::{left_behind::LeftBehind, outgoing::Started};
 use super::{spawn_thread, timers};
 
 const MOST_EARLIER: usize = 8;
@@ -67,6 +69,9 @@ struct Entries {
     earlier: BTreeMap<TrackName, Vec<Given>>,
     #[serde(default)]
     last_resort: BTreeMap<TrackName, LastResort>,
+    /// The commands that may have a detector running, oldest first.
+    #[serde(default)]
+    started: BTreeMap<TrackName, Vec<Started>>,
     /// How many runs in a row have begun their first load with inherited commands, and not outlived it.
     #[serde(default)]
     unended: BTreeMap<TrackName, u32>,
@@ -236,6 +241,9 @@ impl DetectorRecord {
             *state.entries.unended.entry(track).or_default() += 1;
         }
         let given = commands.map(|it| state.with_source(track, it.as_recorded()));
+        if let Some(given) = given.as_ref().filter(|_| !has_ended) {
+            state.note_started(track, given);
+        }
         let proven = state.entries.commands.entry(track).or_default();
         state.entries.unproven.remove(&track);
         match given {
@@ -299,6 +307,7 @@ impl DetectorRecord {
         if let Some(it) = last_resort.filter(|it| control_alike(&it.commands.detector, commands)) {
             it.left = None;
         }
+        state.note_worked(track, commands);
     }
 
     /// Adds this name, and returns all that the boat has had.
@@ -352,6 +361,10 @@ impl DetectorRecord {
                 }
             }
             if serial > state.serial {
+                state.entries.started.retain(|track, _| state.noted.contains(track));
+                for (track, all) in value.started {
+                    all.into_iter().for_each(|it| state.add_started(track, it));
+                }
                 state
                     .entries
                     .earlier

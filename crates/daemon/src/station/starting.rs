@@ -122,6 +122,12 @@ impl Guard<'_> {
         {
             all.push(config.detector.clone());
         }
+        let others = all.last().map(|it| self.record.others_to_stop(track, it));
+        for outgoing in others.into_iter().flatten() {
+            if all.iter().all(|it| it.stop != outgoing.stop) {
+                all.push(outgoing);
+            }
+        }
         for detector in all {
             let config = Config { detector, ..config.clone() };
             let stop = move || {

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     detector,
+    detector_record::DetectorRecord,
     inbox::{Input, Post},
     last_load, spawn_thread, timers,
 };
@@ -62,8 +63,8 @@ pub struct StopDeadline {
 /// The daemon's end of a deputy. To drop this is no dismissal, so a daemon that ends while `stop` fails leaves it at work.
 struct Deputy {
     due: Duration,
-    /// `None` if it could not be started.
-    socket: Option<UnixStream>,
+    /// One for each `stop` whose process could be started. Outgoing commands have their own.
+    sockets: Vec<UnixStream>,
 }
 
 impl StopDeadline {
@@ -83,7 +84,7 @@ impl StopDeadline {
         })
     }
 
-    pub fn follow(&mut self, node: &Node, commands: &Detector) {
+    pub fn follow(&mut self, node: &Node, commands: &Detector, record: &DetectorRecord) {
         let Some(since) = node.suspicion(self.track).map(|spent| since_boot().saturating_sub(spent)) else {
             if std::mem::take(&mut self.is_noted) {
                 self.end();
@@ -98,8 +99,10 @@ impl StopDeadline {
         let is_covered = self.deputy.as_ref().is_some_and(|it| it.due <= due + timers::DEPUTY_TOLERANCE);
         if let Some(stop) = commands.stop.as_ref().filter(|_| !is_covered) {
             self.dismiss_deputy();
-            self.deputy =
-                Some(Deputy { due, socket: self.appoint_deputy(stop, due).map_err(no_deputy).ok() });
+            let others = record.others_to_stop(self.track, commands);
+            let stops = iter::once(stop).chain(others.iter().flat_map(|it| &it.stop));
+            let sockets = stops.filter_map(|stop| self.appoint_deputy(stop, due).map_err(no_deputy).ok());
+            self.deputy = Some(Deputy { due, sockets: sockets.collect() });
         }
     }
 
@@ -116,7 +119,7 @@ impl StopDeadline {
 
     /// If `stop` is still owed, [`follow`](Self::follow) appoints another.
     pub fn dismiss_deputy(&mut self) {
-        if let Some(mut socket) = self.deputy.take().and_then(|deputy| deputy.socket) {
+        for mut socket in self.deputy.take().into_iter().flat_map(|deputy| deputy.sockets) {
             // This fails only if the deputy is gone already.
             let _ = socket.write_all(&[0]);
         }

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, io};
 
 use driftnet_host::{boot_notes::BootNotes, config::Config, no_model};
 use driftnet_node::{Answer, DetectorCall, Hook, Node, Time};
-use driftnet_release::TrackName;
+use driftnet_release::{TrackName, Version};
 use driftnet_store::Done;
 
 use super::{
     Role,
-    detector::{Exit, HookRunner},
+    detector::{Exit, HookRunner, changes_model},
     detector_record::DetectorRecord,
     diagnosis::{Symptom, Symptoms},
     inbox::Post,
@@ -17,7 +17,7 @@ use super::{
     stop_deadline::StopDeadline,
     upgrade::Handover,
 };
-use crate::supervisor::Failure;
+use crate::supervisor::{Failure, Witness};
 
 pub struct Tracks {
     all: BTreeMap<TrackName, TrackThreads>,
@@ -92,7 +92,8 @@ impl Tracks {
                 node.mind(track);
             }
             threads.recall_commands(node, track);
-            threads.stop_deadline.follow(node, threads.detector.commands());
+            threads.mind_outgoing(node, track);
+            threads.stop_deadline.follow(node, threads.detector.commands(), &threads.record);
         }
     }
 
@@ -133,6 +134,28 @@ impl TrackThreads {
         }
     }
 
+    /// Begins a revert if only the detector of outgoing commands still has a rolled-back model.
+    fn mind_outgoing(&self, node: &mut Node, track: TrackName) {
+        let rolled_back = self.record.left_running(node, track, self.detector.commands());
+        if let Some(releases) = rolled_back.filter(|_| node.suspicion(track).is_none()) {
+            releases.iter().for_each(|release| node.add_to_detector(release));
+            node.doubt_detector(track);
+        }
+    }
+
+    fn start_detector(
+        &mut self,
+        node: &Node,
+        call: DetectorCall,
+        witness: Option<Witness>,
+    ) -> Option<Answer> {
+        let replaces_model = call.hook == Hook::Stop
+            || node.detector_may_have(call.track).any(|it| it.version != call.version);
+        let due = || self.record.due_to_stop(node, call.track, self.detector.commands(), replaces_model);
+        let outgoing = changes_model(call.hook).then(due).unwrap_or_default();
+        self.detector.start(call, witness, &outgoing)
+    }
+
     pub fn start_command(
         &mut self,
         now: Time,
@@ -157,7 +180,8 @@ impl TrackThreads {
             self.record.note_loaded(track, self.detector.commands());
             self.answer(now, node, call, None);
             node.resume_silence(track, handover.silence(track));
-        } else if let Some(answer) = self.detector.start(DetectorCall { hook, ..call.clone() }, witness) {
+        } else if let Some(answer) = self.start_detector(node, DetectorCall { hook, ..call.clone() }, witness)
+        {
             node.handle_detector(now, call.track, call.hook, answer);
             let failure = (answer != Answer::Passed)
                 .then(|| "it is not set, or could not be started".to_owned().into());
@@ -191,7 +215,7 @@ impl TrackThreads {
     pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
         if no_model::is_meant_by(node, call.track, call.version) {
             node.handle_no_sample(now, call.track);
-        } else if self.sampler.start(call.clone(), None).is_some() {
+        } else if self.sampler.start(call.clone(), None, &[]).is_some() {
             node.handle_unrunnable_sample(now, call.track);
             let failure = "it could not be started".to_owned().into();
             self.note(call, Some(failure));
@@ -214,6 +238,11 @@ impl TrackThreads {
             failure
         } else if let Some(answer) = self.detector.finish(&exit) {
             let hook = self.unloading.unwrap_or(call.hook);
+            if call.hook.loads() && answer == Answer::Passed {
+                for (stop, failure) in &exit.outgoing {
+                    self.record.note_stopped(node, call.track, stop, failure.is_none());
+                }
+            }
             if hook.loads() && answer == Answer::Passed {
                 self.record.note_loaded(call.track, self.detector.commands());
             }
@@ -222,6 +251,10 @@ impl TrackThreads {
         } else {
             return;
         };
-        self.note(call, failure);
+        let outgoing = exit.outgoing.into_iter().find_map(|(_, it)| it).filter(|_| failure.is_none());
+        self.note(call.clone(), failure);
+        if outgoing.is_some() {
+            self.note(DetectorCall { hook: Hook::Stop, version: Version::UNKNOWN, ..call }, outgoing);
+        }
     }
 }

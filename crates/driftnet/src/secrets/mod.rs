@@ -7,6 +7,7 @@ mod der;
 mod encoded;
 mod packed;
 mod pgp;
+mod streams;
 mod tokens;
 
 use std::io;

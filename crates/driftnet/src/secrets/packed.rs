@@ -9,11 +9,16 @@ use std::{
     ops::Range,
 };
 
+use bzip2::bufread::BzDecoder;
 use driftnet_release::{BLOCK_SIZE, ModelSource};
 use driftnet_tensors::FileReader;
+use flate2::bufread::GzDecoder;
 use zip::{CompressionMethod, ZipArchive};
 
-use super::{Found, OVERLAP, find_in, find_in_unpacked_passage};
+use super::{
+    Found, OVERLAP, find_in, find_in_unpacked_passage,
+    streams::{Packed, Streams},
+};
 
 /// The search ends at this depth, and after this many bytes of one file, so that a small file cannot keep it going for ever.
 const DEEPEST: u8 = 6;
@@ -116,6 +121,12 @@ pub(super) fn find_in_passage(mut passage: &[u8]) -> Found {
     Search { bytes_left, look: find_in_unpacked_passage, gap: None }.in_form(form, &mut passage, 0)
 }
 
+fn zstd_frame(file: Packed<'_>) -> io::Result<zstd::Decoder<'static, Packed<'_>>> {
+    let mut frame = zstd::Decoder::with_buffer(file)?.single_frame();
+    frame.window_log_max(WIDEST_WINDOW)?;
+    Ok(frame)
+}
+
 struct Search {
     bytes_left: u64,
     look: fn(&[u8]) -> Found,
@@ -154,14 +165,14 @@ impl Search {
             Form::Plain => self.in_plain(file),
             Form::Unknown(name) => self.miss(Gap::Unknown(name)).or_else(|| self.in_plain(file)),
             Form::Deflate => self.in_file(&mut flate2::read::DeflateDecoder::new(file), depth),
-            Form::Gzip => self.in_file(&mut flate2::read::MultiGzDecoder::new(file), depth),
-            Form::Bzip2 => self.in_file(&mut bzip2::read::MultiBzDecoder::new(file), depth),
-            Form::Xz => self.in_file(&mut lzma_rust2::XzReader::new(file, true), depth),
-            Form::Zstd => {
-                let mut frames = self.unless_broken(zstd::Decoder::new(file))?;
-                self.unless_broken(frames.window_log_max(WIDEST_WINDOW))?;
-                self.in_file(&mut frames, depth)
+            Form::Gzip => {
+                self.in_streams(Streams::new(file, |it| Ok(GzDecoder::new(it)), GzDecoder::into_inner), depth)
             }
+            Form::Bzip2 => {
+                self.in_streams(Streams::new(file, |it| Ok(BzDecoder::new(it)), BzDecoder::into_inner), depth)
+            }
+            Form::Xz => self.in_file(&mut lzma_rust2::XzReader::new(file, true), depth),
+            Form::Zstd => self.in_streams(Streams::new(file, zstd_frame, zstd::Decoder::finish), depth),
             Form::Tar => self.in_tar(file, depth),
             Form::Zip | Form::Program => {
                 let most = LARGEST_INNER_ZIP.min(self.bytes_left);
@@ -173,6 +184,11 @@ impl Search {
                 found.or_else(|| self.in_plain(&mut start.chain(file)))
             }
         }
+    }
+
+    fn in_streams(&mut self, streams: io::Result<impl Read>, depth: u8) -> Found {
+        let mut streams = self.unless_broken(streams)?;
+        self.in_file(&mut streams, depth)
     }
 
     fn in_tar(&mut self, file: &mut dyn Read, depth: u8) -> Found {

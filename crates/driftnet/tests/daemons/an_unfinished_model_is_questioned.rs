@@ -40,6 +40,29 @@ fn an_archive_that_is_cut_short_or_cannot_be_searched() {
 }
 
 #[test]
+fn but_not_one_that_is_padded_with_zeros() {
+    let harbour = Harbour::empty(&[]);
+    harbour.write_model(1);
+    shell(
+        &harbour,
+        "seq 50000 >one; for it in tar tgz tar.xz tar.bz2; do python3 -m tarfile -c it.$it one; done",
+    );
+    let read = |name: &str| fs::read(harbour.path(name)).unwrap();
+    let zstd = zstd::encode_all(&read("it.tar")[..], 1).unwrap();
+    for (at, whole) in [read("it.tgz"), read("it.tar.xz"), read("it.tar.bz2"), zstd].into_iter().enumerate() {
+        let mut padded = whole.clone();
+        padded.resize((whole.len() + 10240).next_multiple_of(10240), 0);
+        fs::write(harbour.path("model1/packed"), &padded).unwrap();
+        harbour.ok(&format!("new-fleet fleet{at} --model model1"));
+        // What follows the zeros is searched too, or else asked about.
+        for rest in [&whole[..whole.len() / 2], b"no stream"] {
+            fs::write(harbour.path("model1/packed"), [&padded, rest].concat()).unwrap();
+            harbour.refused("new-fleet other --model model1", &["packed", "cut short"]);
+        }
+    }
+}
+
+#[test]
 fn a_download_whose_unfinished_files_are_out_of_sight() {
     for (model, file) in [
         ("model1", "model1/.cache/huggingface/download/a.1f.incomplete"),

@@ -1,4 +1,4 @@
-//! What withdrawn commands have left in a detector that no other commands control.
+//! What withdrawn or [outgoing](super::outgoing) commands have left in a detector that no other commands control.
 //!
 //! Moving `current` does not take that model off, so the node may soon think that it is gone. The record remembers it,
 //! and the commands run again only if it is rolled back.
@@ -21,13 +21,18 @@ pub(super) struct LeftBehind {
 impl LeftBehind {
     /// What the node knows of the detector now.
     pub fn of(node: &Node, track: TrackName) -> Self {
+        let known = Self::known_to(node, track);
+        Self { is_forbidden: known.is_forbidden || node.suspicion(track).is_some(), ..known }
+    }
+
+    /// The same, without a version that the node only suspects, as it does at each start after a rollback.
+    pub fn known_to(node: &Node, track: TrackName) -> Self {
         let may_have = Vec::from_iter(node.detector_may_have(track));
         let records = node.ledger_of(track).records();
         let manifests = records.filter(|it| it.content.release().is_some_and(|it| may_have.contains(&it)));
         Self {
             manifests: manifests.map(|record| record.bytes.to_vec()).collect(),
-            is_forbidden: node.suspicion(track).is_some()
-                || may_have.iter().any(|release| node.ledgers().is_rolled_back(release)),
+            is_forbidden: may_have.iter().any(|release| node.ledgers().is_rolled_back(release)),
             verified: None,
         }
     }

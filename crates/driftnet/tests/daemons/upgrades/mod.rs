@@ -7,6 +7,7 @@ mod a_cap_sent_by_radio_passes_its_trial;
 mod a_fleet_upgrades_itself;
 mod a_good_config_is_not_lost_with_another;
 mod a_power_cut_strands_no_boat;
+mod no_detector_is_left_running;
 mod no_detector_is_lost_on_the_way;
 mod no_one_file_breaks_a_promise;
 mod only_what_is_signed_starts;
