@@ -241,9 +241,6 @@ impl DetectorRecord {
             *state.entries.unended.entry(track).or_default() += 1;
         }
         let given = commands.map(|it| state.with_source(track, it.as_recorded()));
-        if let Some(given) = given.as_ref().filter(|_| !has_ended) {
-            state.note_started(track, given);
-        }
         let proven = state.entries.commands.entry(track).or_default();
         state.entries.unproven.remove(&track);
         match given {
@@ -301,13 +298,13 @@ impl DetectorRecord {
     }
 
     /// Call when these commands have loaded a model, which is then all that they have left.
-    pub fn note_loaded(&self, track: TrackName, commands: &Detector) {
+    pub fn note_loaded(&self, track: TrackName, commands: &Detector, folder: &Path) {
         let state = &mut *self.state();
         let last_resort = state.entries.last_resort.get_mut(&track);
         if let Some(it) = last_resort.filter(|it| control_alike(&it.commands.detector, commands)) {
             it.left = None;
         }
-        state.note_worked(track, commands);
+        state.note_worked(track, commands, folder);
     }
 
     /// Adds this name, and returns all that the boat has had.

@@ -149,9 +149,7 @@ impl TrackThreads {
         call: DetectorCall,
         witness: Option<Witness>,
     ) -> Option<Answer> {
-        let replaces_model = call.hook == Hook::Stop
-            || node.detector_may_have(call.track).any(|it| it.version != call.version);
-        let due = || self.record.due_to_stop(node, call.track, self.detector.commands(), replaces_model);
+        let due = || self.record.note_call(node, &call, self.detector.commands());
         let outgoing = changes_model(call.hook).then(due).unwrap_or_default();
         self.detector.start(call, witness, &outgoing)
     }
@@ -177,7 +175,7 @@ impl TrackThreads {
             if !unloads {
                 self.detector.take_charge();
             }
-            self.record.note_loaded(track, self.detector.commands());
+            self.record.note_loaded(track, self.detector.commands(), &call.folder);
             self.answer(now, node, call, None);
             node.resume_silence(track, handover.silence(track));
         } else if let Some(answer) = self.start_detector(node, DetectorCall { hook, ..call.clone() }, witness)
@@ -244,7 +242,7 @@ impl TrackThreads {
                 }
             }
             if hook.loads() && answer == Answer::Passed {
-                self.record.note_loaded(call.track, self.detector.commands());
+                self.record.note_loaded(call.track, self.detector.commands(), &call.folder);
             }
             node.handle_detector(now, call.track, hook, answer);
             exit.result.err()

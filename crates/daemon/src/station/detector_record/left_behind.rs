@@ -21,13 +21,13 @@ pub(super) struct LeftBehind {
 impl LeftBehind {
     /// What the node knows of the detector now.
     pub fn of(node: &Node, track: TrackName) -> Self {
-        let known = Self::known_to(node, track);
+        let known = Self::among(node, track, node.detector_may_have(track));
         Self { is_forbidden: known.is_forbidden || node.suspicion(track).is_some(), ..known }
     }
 
-    /// The same, without a version that the node only suspects, as it does at each start after a rollback.
-    pub fn known_to(node: &Node, track: TrackName) -> Self {
-        let may_have = Vec::from_iter(node.detector_may_have(track));
+    /// One of these releases.
+    pub fn among<'a>(node: &Node, track: TrackName, may_have: impl Iterator<Item = &'a Release>) -> Self {
+        let may_have = Vec::from_iter(may_have);
         let records = node.ledger_of(track).records();
         let manifests = records.filter(|it| it.content.release().is_some_and(|it| may_have.contains(&it)));
         Self {

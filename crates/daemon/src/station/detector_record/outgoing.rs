@@ -13,9 +13,15 @@
 //!
 //! Withdrawn commands may be a thief's, and so are due only if their model is rolled back.
 
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
 use driftnet_host::config::{CommandLine, Detector};
-use driftnet_node::Node;
+use driftnet_node::{DetectorCall, Node};
 use driftnet_release::{Release, TrackName};
+use driftnet_store::version_folder;
 use serde::{Deserialize, Serialize};
 
 use super::{DetectorRecord, Given, LeftBehind, State};
@@ -28,6 +34,8 @@ const MOST_STARTED: usize = 16;
 pub(super) struct Started {
     commands: Given,
     has_worked: bool,
+    /// What they have last loaded, and all that they have been given since. An earlier release did not record that.
+    folders: BTreeSet<PathBuf>,
     /// `None` while they are in use.
     left: Option<LeftBehind>,
     phase: Phase,
@@ -49,7 +57,7 @@ pub struct Outgoing {
 
 impl Started {
     fn new(commands: Given, has_worked: bool) -> Self {
-        Self { commands, has_worked, left: None, phase: Phase::Waiting }
+        Self { commands, has_worked, folders: BTreeSet::new(), left: None, phase: Phase::Waiting }
     }
 
     fn is(&self, commands: &Detector) -> bool {
@@ -62,14 +70,18 @@ impl Started {
 }
 
 impl State {
-    /// A record that an earlier release wrote has only the commands that it last used.
     fn started(&mut self, track: TrackName) -> &mut [Started] {
+        self.add_last_used(track);
+        self.entries.started.get_mut(&track).map_or(&mut [], Vec::as_mut_slice)
+    }
+
+    /// A record that an earlier release wrote has only the commands that it last used.
+    fn add_last_used(&mut self, track: TrackName) {
         if !self.entries.started.contains_key(&track) {
             let proven = self.proven(track).map(|it| Started::new(it.clone(), true));
             let unproven = self.entries.unproven.get(&track).map(|it| Started::new(it.clone(), false));
             proven.into_iter().chain(unproven).for_each(|it| self.add_started(track, it));
         }
-        self.entries.started.get_mut(&track).map_or(&mut [], Vec::as_mut_slice)
     }
 
     /// Does nothing if these commands are known.
@@ -81,17 +93,21 @@ impl State {
         }
     }
 
-    /// Call before a load with these commands.
-    pub(super) fn note_started(&mut self, track: TrackName, commands: &Given) {
-        match self.started(track).iter_mut().find(|it| it.is(&commands.detector)) {
-            Some(known) => *known = Started::new(commands.clone(), known.has_worked),
-            None => self.add_started(track, Started::new(commands.clone(), false)),
+    /// The record is saved with this if the commands are new, and otherwise once the load has passed.
+    fn note_begun(&mut self, track: TrackName, commands: &Detector, folder: &Path) {
+        let new = Started::new(self.with_source(track, commands.clone().as_recorded()), false);
+        self.add_last_used(track);
+        self.add_started(track, new.clone());
+        for known in self.started(track).iter_mut().filter(|it| it.is(commands)) {
+            known.folders.insert(folder.to_owned());
+            (known.commands, known.left, known.phase) = (new.commands.clone(), None, Phase::Waiting);
         }
     }
 
     /// Call when these commands have loaded a model, or are known to have it loaded.
-    pub(super) fn note_worked(&mut self, track: TrackName, commands: &Detector) {
-        let new = Started::new(self.with_source(track, commands.clone().as_recorded()), true);
+    pub(super) fn note_worked(&mut self, track: TrackName, commands: &Detector, folder: &Path) {
+        let mut new = Started::new(self.with_source(track, commands.clone().as_recorded()), true);
+        new.folders.insert(folder.to_owned());
         if let Some(known) = self.started(track).iter_mut().find(|it| it.is(commands) && **it != new) {
             *known = new;
             self.save();
@@ -112,7 +128,11 @@ impl DetectorRecord {
         let (mut is_news, mut rolled_back) = (false, None::<Vec<_>>);
         for it in state.outgoing(track, in_use).filter(|it| it.phase != Phase::Due) {
             is_news |= it.left.is_none();
-            it.left.get_or_insert_with(|| LeftBehind::known_to(node, track));
+            let has_had =
+                |release: &&Release| it.folders.is_empty() || it.folders.contains(&version_folder(release));
+            it.left.get_or_insert_with(|| {
+                LeftBehind::among(node, track, node.detector_may_have(track).filter(has_had))
+            });
             it.rolled_back(node).into_iter().for_each(|all| rolled_back.get_or_insert_default().extend(all));
         }
         if is_news {
@@ -121,18 +141,20 @@ impl DetectorRecord {
         rolled_back
     }
 
-    /// Call before a load or `stop`, which `replaces_model` unless it only loads what the detector has.
-    pub fn due_to_stop(
-        &self,
-        node: &Node,
-        track: TrackName,
-        in_use: &Detector,
-        replaces_model: bool,
-    ) -> Vec<Outgoing> {
-        let state = &mut *self.state();
+    /// Call before a load or `stop`. Returns the outgoing commands that are due with it.
+    pub fn note_call(&self, node: &Node, call: &DetectorCall, in_use: &Detector) -> Vec<Outgoing> {
+        let (state, track) = (&mut *self.state(), call.track);
+        if call.hook.loads() && in_use.activate.is_some() {
+            state.note_begun(track, in_use, &call.folder);
+        }
         let (trust, mut due) = (node.ledgers().trust(), Vec::new());
+        let own = state.started(track).iter().find(|it| it.is(in_use));
+        // An outgoing detector whose model is unknown goes with the first that the commands in use replace.
+        let offered = own.filter(|it| it.has_worked).map(|it| it.folders.clone()).unwrap_or_default();
         for it in state.outgoing(track, in_use) {
             let stands = trust.withdrawn(&it.commands.source).is_none();
+            let had = if it.folders.is_empty() { &offered } else { &it.folders };
+            let replaces_model = !call.hook.loads() || had.iter().any(|it| *it != call.folder);
             let is_due = it.phase == Phase::Due || it.phase == Phase::Waiting && replaces_model;
             if is_due && stands || it.rolled_back(node).is_some() {
                 it.phase = Phase::Due;

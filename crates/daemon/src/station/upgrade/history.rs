@@ -6,7 +6,7 @@
 use std::{io, time::Duration};
 
 use driftnet_host::{config::Config, data::SECOND_PLACE};
-use driftnet_launcher::{Slot, Slots};
+use driftnet_launcher::{Kind, Slot, Slots};
 use driftnet_release::BoatId;
 use driftnet_store::{Memo, MemoWriter, Reading};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,9 @@ struct Saved {
     /// its trials since then that began with a detector down.
     #[serde(default)]
     suspects: Vec<(Slot, u32)>,
+    /// The config that was last tried, and the program that it was tried under, unless that was the package's.
+    #[serde(default)]
+    config_tried: Option<(Slot, Option<Slot>)>,
     /// Of the trial that is about to begin.
     #[serde(default)]
     control: Option<Control>,
@@ -73,6 +76,19 @@ impl TrialHistory {
         self.saved.displaced.contains(slot)
     }
 
+    /// Call before [`note_trial`](Self::note_trial), which saves this.
+    pub fn note_program(&mut self, tried: &Slot, running: &[Slot]) {
+        if tried.kind == Kind::Config {
+            self.saved.config_tried = Some((tried.clone(), program_among(running).cloned()));
+        }
+    }
+
+    /// Whether this config's failures say nothing of it, since it may need the program that has come since.
+    pub fn was_tried_under_another(&self, slot: &Slot, running: &[Slot]) -> bool {
+        let tried = self.saved.config_tried.as_ref().filter(|(config, _)| config == slot);
+        tried.zip(program_among(running)).is_some_and(|((_, then), now)| then.as_ref() != Some(now))
+    }
+
     /// Call before the launcher is told to forget a kept slot that is only damaged.
     pub fn note_damaged(&mut self, slot: &Slot) {
         self.saved.displaced.push(slot.clone());
@@ -111,6 +127,10 @@ impl TrialHistory {
     }
 }
 
+fn program_among(slots: &[Slot]) -> Option<&Slot> {
+    slots.iter().find(|it| it.kind == Kind::Program)
+}
+
 impl Saved {
     fn suspect(&mut self, tried: &Slot, detectors_run: bool) {
         self.suspects.retain(|(slot, _)| slot.kind != tried.kind || slot == tried);
@@ -139,8 +159,6 @@ impl Saved {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_launcher::Kind;
-
     use super::*;
 
     #[test]

@@ -108,6 +108,12 @@ impl Upgrader {
                 // If this fails, the node finds the damage and fetches the repair.
                 let _ = timed::within(RESTORE_TIMEOUT, move || kept_slots::mend(&second, &data, &release));
             }
+            let has_a_new_chance =
+                |slot| history.as_ref().is_some_and(|it| it.was_tried_under_another(&slot, running));
+            track.marks.retain(|(release, mark)| {
+                !matches!(mark, Mark::Failed | Mark::FailedAfter(_))
+                    || !slot_of(release).is_some_and(has_a_new_chance)
+            });
             start_from(track, release, |release| among(kept, release) || displaced.contains(release));
         }
         let control = history.as_mut().and_then(TrialHistory::take_control);
@@ -181,6 +187,13 @@ impl Upgrader {
     /// Takes a call for a command on one of Driftnet's own tracks.
     pub fn start_command(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks, call: DetectorCall) {
         let slot = slot_for(&call);
+        let running = Vec::from_iter(self.running(Kind::Program));
+        if call.hook == Hook::Check
+            && self.failed_attempts(&slot).is_some()
+            && self.history.as_ref().is_some_and(|it| it.was_tried_under_another(&slot, &running))
+        {
+            self.forget(now, node, &slot);
+        }
         let attempts = self.launcher.as_ref().and_then(|it| it.briefing.slots.attempts_on(&slot));
         if let Some(failure) = attempts
             .filter(|it| it.are_used_up() && !it.reason.starts_with(CANNOT_SAVE) && call.hook == Hook::Check)
@@ -430,6 +443,7 @@ impl Upgrader {
         let mut kept = briefing.slots.kept.clone();
         kept.retain(|slot| briefing.launch.look_back.as_ref().is_none_or(|it| !it.without.contains(slot)));
         let control = Control::new(node.dependants(), self.detectors.watched(node));
+        history.note_program(slot, &briefing.launch.slots);
         history.note_trial(slot, &kept, self.detectors.all_run(node), control);
     }
 

@@ -178,6 +178,23 @@ fn and_if_the_config_was_in_force_and_the_boat_is_off_for_the_rollback() {
 }
 
 #[test]
+fn a_config_that_has_failed_is_tried_again_under_a_new_program() {
+    let harbour = having_kept(&[]);
+    harbour.publish_config(2, "[detector]\nactivate = 'test -n \"$IS_NEW\"'\nstop = 'true'\n");
+    harbour.stage_on(CONFIG, 2);
+    for trials in 1..=3 {
+        let went_back = || harbour.events("auk", "went_back");
+        harbour.wait_until("it goes back", || {
+            went_back().len() >= trials || went_back().iter().any(|it| it["gave_up"] == true)
+        });
+    }
+    harbour.publish_script(2, "export IS_NEW=1");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_on("auk", PROGRAM, 2);
+    harbour.wait_on("auk", CONFIG, 2);
+}
+
+#[test]
 fn a_sisters_data_folder_is_no_reset() {
     let boats = ["auk", "brant"];
     let mut harbour = Harbour::launched(&boats);

@@ -1,7 +1,7 @@
 //! A config may move the detector to another service. The file of each service has its version, or `off`.
 
 use std::{
-    fs,
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -93,6 +93,17 @@ fn an_outgoing_stop_waits_for_the_next_switch_and_runs_once() {
     harbour.at_shore("rollback 2");
     take_model(&harbour, 5);
     assert_eq!(has(&harbour, "stops"), "old");
+}
+
+#[test]
+fn nor_does_it_run_for_the_rollback_of_an_older_model() {
+    let harbour = on_model_2(&service("old"));
+    take_model(&harbour, 3);
+    keep(&harbour, &service("new"));
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("auk", "heard_rollback", 2);
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!([has(&harbour, "new"), has(&harbour, "stops")], ["3", ""]);
 }
 
 #[test]
