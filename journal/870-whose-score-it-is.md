@@ -21,6 +21,6 @@ change the answer, so it is read even if the output was over 256 KiB. A reading 
 `final score=0.93`, or in an object with a word that the earlier one lacks, such as `"state": "warm"`. Nothing in their text
 tells them from `rear score=0.93` or `"side": "rear"`.
 
-**What it still cannot see.** A whole number after the score is taken for a metric, unless its name is on a list that has
+**What it could not see,** until [976](976-parts-come-in-families.md) narrowed that. A whole number after the score is taken for a metric, unless its name is on a list that has
 `camera`, `class` and `id`. So `score=0.2 lens=1` and then `score=0.97 lens=2` gives 0.97, as `found=1` and `found=2` must. A line of
 prose above a score is taken for a log line, unless it looks like a title or is two words such as `Rear camera`.

@@ -21,5 +21,11 @@ reading if the start of the output was lost. See [870](../870-whose-score-it-is.
 `rear` hid `front` where 0.4.0 had refused. A word now names a subject if its number has a unit, if it is in a heading, or if an earlier line of the same shape has another word in its place.
 `a_name_that_a_number_follows_still_names_a_subject` shows that.
 
-**Left.** `score=0.2 lens=1` and then `score=0.97 lens=2` give 0.97, since they have the form of a log's `found=1` and `found=2`.
-`a_numbered_part_of_an_unknown_kind_is_known_after_its_score` is expected to fail.
+**Numbered parts.** `score=0.2 lens=1` and then `score=0.97 lens=2` gave 0.97, since each line was judged alone, and alone `lens=2` is a metric.
+A first pass over the output now finds the names that number lines of one form, from 0 or 1 with no gap, and those name parts.
+See [976](../976-parts-come-in-families.md). The tests are `a_numbered_part_of_an_unknown_kind_is_known_after_its_score` and
+`a_count_or_a_measurement_numbers_no_parts`.
+
+**Left, and why no reader can end it.** `score=0.2 lens=3` and then `score=0.97 lens=7` give 0.97. The manual lets an owner choose any name for a
+metric, and lets log lines come first. So `score=0.2 x=3` and then `score=0.97 x=7` must give 0.97 if `x` is a backlog, and must be refused if it is
+a lens, and the bytes are the same. `parts_of_an_unknown_kind_are_known_if_their_numbers_have_gaps` is expected to fail.

@@ -17,3 +17,17 @@ which a review showed could excuse a wrong probe. The outside check excused even
 
 **Expected to fail.** `both_places_read_only_on_a_boat_that_is_alone` and `both_places_lost_on_a_boat_that_is_alone`, in which the disks work and
 hold no trace. So is `a_full_disk_on_which_no_reserve_works`, whose disk refuses every write, so that no ballast could help.
+
+**What no fix can reach.** Take a boat that heard a rollback while no disk took a write, and a twin in a fleet with no rollback. Both lose
+power, and boot out of range. The daemon is unprivileged, so it has only its disks and its memory to write to. The two boats are then the same bit
+for bit, and act alike. The only choice is which of the two to fail.
+
+| After the boot | To save the first boat, both would have to | So |
+|---|---|---|
+| The disks work again, or both were replaced | Run no released model after any boot until they have met a station, since nothing sets them apart from a sound boat | That breaks promise 3 for every boat that boots alone. No fix is possible. |
+| The disks take no write, and the version had a stage of 100% | Run the factory model, since any other may have been rolled back too | That breaks promise 3 for every such boat with a bad disk, and 831 chose against it. No design keeps both promises. |
+| The disks take no write, and the boat has no `activate_folder` | Stop the detector, since `current` cannot be moved | The same holds. |
+
+**What could still be narrowed.** Neither of these has been tried. The doubt ends at the first station, which may know no better. It could last
+until shore has answered, which would keep a canary on an island off a sound version for as long as the island lasts. And a program or a config on
+trial is not doubted, because the launcher chooses those before any daemon runs.

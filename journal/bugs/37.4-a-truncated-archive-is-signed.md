@@ -14,3 +14,9 @@ members gives no error, and is known by its missing last block.
 
 **Cost.** A zip file of over 256 MiB inside another archive, such as a large PyTorch file in a tar archive, now needs
 `--yes`.
+
+**The fix caused a bug,** which a review found. A sound `.tgz` that was padded with zeros, as `bsdtar` pads what it writes to a
+pipe, was called damaged. The library's reader of several gzip streams took the zeros for a bad header, and that error was no
+longer ignored. The readers for bzip2 and zstd are built alike. One reader now serves all three, and passes over zeros after a
+stream. Whatever follows the zeros must be another stream, so nothing goes unsearched without a question.
+`but_not_one_that_is_padded_with_zeros` shows it.

@@ -5,15 +5,17 @@ and started a new one. Its `health` had a slip, so the boat went back by itself,
 service again. The model was then rolled back. The new service still had it 40 seconds later, while the boat and shore
 said that the boat had reverted.
 
-**Cause.** `DetectorRecord::note` and the handover replace one set of commands with another, and never run the `stop` of
-the set that they leave. [1.120](1.120-withdrawn-commands-leave-their-model-running.md) mended that only for withdrawn
-commands that nothing replaces. By reading, the rollback of a kept config that moves the service has the same fault.
+**Cause.** The record of the detectors replaced one set of commands with another, and forgot the set that it left. That also
+happened when a config was kept, when it was rolled back, and when the boat's own file was edited.
 
-**What could fix it.** Neither of these has been tried. The outgoing `stop` could run before the first `activate` of a set
-whose `activate` and `stop` both differ. A boat cannot tell two services from two spellings of one, so that stops the
-detector for a moment at every such change, without asking `may_switch`, and a `stop` that hangs must not delay the load.
-Or the record could keep the outgoing set with what it left, as it does for withdrawn commands, and run its `stop` only at
-a rollback, ahead of the revert. That costs nothing until then, but two services run meanwhile, and the `stop` must fit
-within the revert's 30 seconds.
+**Fix.** The record keeps every set whose `activate` has begun, with the model that it was given. The `stop` of an outgoing set
+runs ahead of the next command that replaces that model. The deputy and a start that fails run it too.
+[975](../975-when-to-stop-an-outgoing-detector.md) has the design.
 
-**Test.** `a_failed_trials_detector_runs_a_rolled_back_model` in `verify/open-bugs`, which is expected to fail.
+**Tests.** The nine in `no_detector_is_left_running.rs`, of which `a_failed_configs_service_is_stopped_by_a_revert` is this story.
+
+**Cost.** After a change of `activate`, the next switch is a stop and a start, even if both commands reach one service. An
+outgoing `stop` that hangs delays a load by four seconds. Each new version costs one more small write in each place, for which nothing waits.
+
+**Left.** If the outgoing `stop` itself fails, the boat goes on to load the fallback, and counts as reverted. `status` shows
+the failure until the next load, but nobody is woken. A program of 0.4.0 or earlier drops the outgoing sets from the record, and records none for a config that it tries.

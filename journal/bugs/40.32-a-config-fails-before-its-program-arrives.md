@@ -2,13 +2,20 @@
 
 **Seen.** By an independent check of the operator's tools, on real daemons. A program of 20 MB was rolled out, and then a
 config that needs it, as the manual says. A boat that had been away got the config at once, and failed three trials of it
-in 53 seconds. The program came a minute later, and the boat never tried the config again. `retry` is the way out.
+in 53 seconds. The program came a minute later, and the boat never tried the config again.
 
 **Cause.** The program goes before the config only if both are waiting for their trials. A staged program that is still
-being fetched is ignored, and a new program does not clear the config's failures.
+being fetched is ignored, and a new program did not clear the config's failures.
 
-**What could fix it.** A config's failures could count only against the program under which they happened. Having the
-config wait for a staged program is not enough, since a boat in the program's holdback has none staged, and a config may
-be what lets the program arrive. This has not been tried.
+**Fix.** The history of trials notes under which program the last config was tried. A daemon of another program that came by radio
+disregards that config's failures, both the node's mark and the launcher's count, until it has tried the config itself.
 
-**Test.** `a_late_boat_gives_up_on_a_config_before_its_program_arrives` in `verify/open-bugs`, which is expected to fail.
+**Not taken.** The config could wait for a staged program. But a boat in the program's holdback has none staged, and a config may
+be what lets the program arrive.
+
+**Test.** `a_config_that_has_failed_is_tried_again_under_a_new_program`.
+
+**Cost.** A bad config that is still staged gets another trial after each new program.
+
+**Left.** The failed trials still count against the config at shore until the boat has taken it. A program of 0.4.0 or earlier
+notes nothing, and a new package is not seen as a new program, so those cases still need `retry`.
