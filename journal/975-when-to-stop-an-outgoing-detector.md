@@ -26,4 +26,4 @@ thrown out. To insist on it would let one bad config keep a boat from ever confi
 
 **A wrong guess.** The first build asked the node whether the detector might have another version than the one being loaded. At a start, the node counts
 every version that has ever loaded, and after any rollback it suspects one more. So the outgoing `stop` ran at the change of commands after all, which
-three of the new tests showed. Each set now records the folders that it was given.
+the new tests showed. Each set now records the folders that it was given.

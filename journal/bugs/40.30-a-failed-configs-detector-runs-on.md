@@ -17,5 +17,5 @@ runs ahead of the next command that replaces that model. The deputy and a start 
 **Cost.** After a change of `activate`, the next switch is a stop and a start, even if both commands reach one service. An
 outgoing `stop` that hangs delays a load by four seconds. Each new version costs one more small write in each place, for which nothing waits.
 
-**Left.** If the outgoing `stop` itself fails, the boat goes on to load the fallback, and counts as reverted. `status` shows
+**Left.** If the outgoing `stop` itself fails, the boat goes on to load the fallback, and counts as reverted. `status --boats` shows
 the failure until the next load, but nobody is woken. A program of 0.4.0 or earlier drops the outgoing sets from the record, and records none for a config that it tries.

@@ -17,5 +17,5 @@ be what lets the program arrive.
 
 **Cost.** A bad config that is still staged gets another trial after each new program.
 
-**Left.** The failed trials still count against the config at shore until the boat has taken it. A program of 0.4.0 or earlier
+**Left.** The failed trials still count against the config at shore, which recalls it if they were on most of its boats. A program of 0.4.0 or earlier
 notes nothing, and a new package is not seen as a new program, so those cases still need `retry`.

@@ -179,8 +179,13 @@ fn and_if_the_config_was_in_force_and_the_boat_is_off_for_the_rollback() {
 
 #[test]
 fn a_config_that_has_failed_is_tried_again_under_a_new_program() {
-    let harbour = having_kept(&[]);
-    harbour.publish_config(2, "[detector]\nactivate = 'test -n \"$IS_NEW\"'\nstop = 'true'\n");
+    // Only `auk` needs the program, since shore would recall a config that failed on most boats.
+    let boats = ["auk", "brant", "crake"];
+    let harbour = Harbour::upgradable(&boats);
+    boats.iter().for_each(|boat| harbour.configure(boat, ""));
+    let harbour = harbour.launch(&boats);
+    let activate = r#"test $DRIFTNET_BOAT != auk || test -n "$IS_NEW""#;
+    harbour.publish_config(2, &format!("[detector]\nactivate = '{activate}'\nstop = 'true'\n"));
     harbour.stage_on(CONFIG, 2);
     for trials in 1..=3 {
         let went_back = || harbour.events("auk", "went_back");
@@ -188,8 +193,9 @@ fn a_config_that_has_failed_is_tried_again_under_a_new_program() {
             went_back().len() >= trials || went_back().iter().any(|it| it["gave_up"] == true)
         });
     }
+    harbour.wait_for("auk", "load_failed", 2);
     harbour.publish_script(2, "export IS_NEW=1");
-    harbour.stage_on(PROGRAM, 2);
+    harbour.at_shore(&format!("stage 2 --percent 30 --pin auk --track {PROGRAM}"));
     harbour.wait_on("auk", PROGRAM, 2);
     harbour.wait_on("auk", CONFIG, 2);
 }

@@ -113,7 +113,7 @@ fn one_that_hangs_does_not_make_the_revert_late_and_is_reported() {
     revert(&harbour);
     assert_eq!([has(&harbour, "new"), has(&harbour, "stops")], ["1", ""]);
     harbour.wait_until("it tells of the failure", || {
-        harbour.status("auk").to_string().contains("an earlier config's `stop`")
+        harbour.at_shore("status --boats").contains("an earlier config's `stop`")
     });
 }
 
