@@ -26,6 +26,8 @@ pub(super) struct Delivery {
     /// The figures of `earlier`, worst first. Rounds that are still to come are last.
     ranked: [Option<Fraction>; ROUNDS],
     /// Whether this boat alone is sending to the neighbour in this round, and at the full pace.
+    pub is_ours: bool,
+    /// Whether it is also sending a whole chunk.
     pub is_clear: bool,
     had_a_clear_round: bool,
     /// Whether the neighbour has spoken late enough in this round to have had a figure.
@@ -38,6 +40,11 @@ pub(super) struct Delivery {
 impl Delivery {
     pub fn hear(&mut self, delivery: Option<Fraction>) {
         self.this_round = delivery.or(self.this_round);
+    }
+
+    /// This boat's turn has been slowed, so the round says nothing of the link.
+    pub fn doubt_this_round(&mut self) {
+        (self.is_ours, self.is_clear) = (false, false);
     }
 
     pub fn this_round(&self) -> Option<Fraction> {
@@ -66,7 +73,8 @@ impl Delivery {
 
     pub fn end_round(&mut self) {
         let was_clear = std::mem::take(&mut self.is_clear);
-        self.link.end_round(self.this_round.filter(|_| was_clear));
+        let was_ours = std::mem::take(&mut self.is_ours);
+        self.link.end_round(self.this_round.filter(|_| was_ours));
         if std::mem::take(&mut self.has_reported) && was_clear {
             self.unheard = if self.is_listening() { 0 } else { self.unheard.saturating_add(1) };
         }

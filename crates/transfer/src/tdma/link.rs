@@ -7,31 +7,49 @@ use driftnet_base::Fraction;
 
 /// A link is in steady use if its last two figures are both from this many rounds. A relay sends in every third.
 const STEADY_ROUNDS: u8 = 9;
-/// Figures that differ by more than this are not both chance, and the lower is put down to a second sender.
+/// The ratio is the mean of about this many figures.
+const FIGURES: u8 = 4;
+/// A figure that is further than this from the mean is no chance. One that is lower is put down to a second sender, unless
+/// the next is too.
 const CHANCE: f64 = 0.1;
 /// A sender's links are as bad as they are for this share of the boats that it feeds.
 const UNLUCKY: f64 = 0.35;
 /// A figure of one means that there is none.
 const BEST: f64 = 0.998;
 
-/// The last two figures, newest first, each with the rounds since.
 #[derive(Default)]
-pub(super) struct Link([Option<(Fraction, u8)>; 2]);
+pub(super) struct Link {
+    /// The rounds since each of the last two figures, newest first.
+    ages: [Option<u8>; 2],
+    /// The mean figure, and how many it stands for.
+    mean: f64,
+    count: u8,
+    /// Whether the last figure was left out of the mean.
+    was_low: bool,
+}
 
 impl Link {
     /// Takes the neighbour's `figure`, if this boat alone was sending to it.
     pub fn end_round(&mut self, figure: Option<Fraction>) {
-        self.0.iter_mut().flatten().for_each(|(_, age)| *age = age.saturating_add(1));
-        if let Some(figure) = figure {
-            self.0 = [Some((figure, 0)), self.0[0]];
+        self.ages.iter_mut().flatten().for_each(|age| *age = age.saturating_add(1));
+        let Some(figure) = figure.map(Fraction::midpoint) else { return };
+        self.ages = [Some(0), self.ages[0]];
+        self.was_low = figure < self.mean - CHANCE && !self.was_low;
+        if !self.was_low {
+            let has_changed = (figure - self.mean).abs() > CHANCE;
+            self.count = if has_changed { 1 } else { (self.count + 1).min(FIGURES) };
+            self.mean += (figure - self.mean) / f64::from(self.count);
         }
+    }
+
+    /// The delivery ratio, however long ago the link was used.
+    pub fn last_ratio(&self) -> Option<f64> {
+        (self.count > 0).then_some(self.mean)
     }
 
     /// The delivery ratio, if the link is in steady use.
     pub fn ratio(&self) -> Option<f64> {
-        let [Some((newer, _)), Some((older, ..STEADY_ROUNDS))] = self.0 else { return None };
-        let (newer, older) = (newer.midpoint(), older.midpoint());
-        Some(if (newer - older).abs() > CHANCE { newer.max(older) } else { newer.midpoint(older) })
+        self.last_ratio().filter(|_| matches!(self.ages[1], Some(..STEADY_ROUNDS)))
     }
 }
 
@@ -73,5 +91,11 @@ mod tests {
     fn a_poor_link_sets_the_figure_only_if_many_boats_depend_on_it() {
         let suited = |importance| to_suit([vec![(0.8, 1.0); 10], vec![(0.6, importance)]].concat());
         assert_eq!([1.0, 10.0].map(suited), [0.8, 0.6].map(|it| Some(Fraction::floor(it))));
+    }
+
+    #[test]
+    fn chance_is_averaged_out_and_a_lasting_change_is_followed() {
+        assert_eq!(ratio(&[0.62, 0.62, 0.58, 0.58]), Some(60.0));
+        assert_eq!([ratio(&[0.7, 0.7, 0.5, 0.5]), ratio(&[0.5, 0.5, 0.7])], [Some(50.0), Some(70.0)]);
     }
 }

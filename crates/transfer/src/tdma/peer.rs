@@ -18,6 +18,8 @@ const TIMETABLED: f64 = 6.0;
 const GONE_ROUNDS: u8 = 6;
 /// A boat that has had no turn within this many rounds is a leaf, and no relay.
 const LEAF_ROUNDS: u8 = 8;
+/// The symbols of an unfinished chunk count for only this much at a relay, which can pass none of them on.
+const BEGUN_AT_A_RELAY: f64 = 0.3;
 
 pub(super) struct Peer {
     pub id: BoatId,
@@ -114,7 +116,16 @@ impl Peer {
 
     /// Frames of the chunk that it could use.
     pub fn frames(&self, chunk: u16, utility: &Utility) -> f64 {
-        utility.frames(self.missing(chunk, utility), self.delivery.median())
+        let missing = self.missing(chunk, utility);
+        match utility.meets_other_traffic {
+            true => utility.frames_on(self.delivery.link.last_ratio(), missing),
+            false => utility.frames(missing, self.delivery.median()),
+        }
+    }
+
+    /// Whether other boats wait for each chunk that this one has nearly finished. On a silent channel such chunks are rare.
+    pub fn holds_others_up(&self, utility: &Utility) -> bool {
+        utility.meets_other_traffic && self.is_relay && !self.is_leaf() && !self.is_deaf(utility)
     }
 
     /// The utility to it of so many frames of the chunk.
@@ -193,7 +204,10 @@ impl Peer {
     /// `None` for this boat.
     pub fn is_sent(&mut self, by: Option<BoatId>, chunk: u16, frames: u32, utility: &Utility) {
         let missing = self.missing(chunk, utility);
-        let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
+        let link = self.delivery.link.last_ratio().filter(|_| by.is_none() && utility.meets_other_traffic);
+        let brought =
+            missing.min((f64::from(frames) * link.or(self.delivery.median()).unwrap_or(1.0)) as u16);
+        self.delivery.is_ours |= by.is_none();
         self.delivery.is_clear |= by.is_none() && frames > u32::from(utility.symbols);
         self.should_finish = by.is_none().then_some(chunk);
         self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(utility.symbols);
@@ -233,10 +247,11 @@ impl Peer {
         }
     }
 
-    /// How many chunks the peer lacks, counting only the missing part of those that it has begun.
+    /// How many chunks the peer lacks, less a part of each that it has begun.
     fn lack(&self, utility: &Utility) -> f64 {
         let partial = self.needs.partial.iter().filter(|partial| self.needs.chunks.contains(partial.0));
         let held: f64 = partial.map(|partial| f64::from(utility.symbols.saturating_sub(partial.1))).sum();
+        let held = held * if self.holds_others_up(utility) { BEGUN_AT_A_RELAY } else { 1.0 };
         (self.needs.chunks.len() as f64 - held / f64::from(utility.symbols) + self.imbalance(utility))
             .max(0.0)
     }

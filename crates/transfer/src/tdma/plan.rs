@@ -4,6 +4,9 @@
 //! be XORed together, which serves everyone who lacks exactly one of those chunks, and nobody who lacks two. A plan is
 //! therefore a list of parts. Each part sends the best such set until a listener has finished its chunk, and the
 //! next part is chosen for the needs that are then left.
+//!
+//! Beside other traffic, a relay on a poor link often ends a turn a few symbols short. Its top-up then goes first, even if
+//! many more listeners want the next chunk. See journal entry 950.
 
 use driftnet_base::{BitSet, StreamId, XorSet};
 
@@ -15,6 +18,10 @@ use crate::stripe;
 const SHORTEST_PART: f64 = 1.0 / 6.0;
 /// A frame counts for up to this much more as its chunk nears completion, since only a whole chunk can be passed on.
 const FINISHING_BONUS: f64 = 0.3;
+/// A relay's top-up is urgent if it takes at most this share of the round. Listeners on better links can spare that.
+const URGENT_SHARE: f64 = 0.2;
+/// An urgent top-up is worth a whole round, but each of its frames at most this many others.
+const MOST_URGENT: f64 = 20.0;
 
 /// A stretch of a turn: some frames of one chunk, with other chunks XORed into it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -43,6 +50,8 @@ struct Demand {
     /// Whether this radio is to bring it that chunk.
     is_own: bool,
     frames: u32,
+    /// For an urgent top-up, how many other frames each of these is worth.
+    urgency: Option<f64>,
 }
 
 impl Plan {
@@ -104,7 +113,7 @@ impl Demand {
     /// What the next frame of the chunk counts for.
     fn worth(&self, utility: &Utility) -> f64 {
         let done = (1.0 - f64::from(self.frames) / f64::from(utility.params.frames)).max(0.0);
-        self.weight * (1.0 + FINISHING_BONUS * done)
+        self.weight * (1.0 + FINISHING_BONUS * done) * self.urgency.unwrap_or(1.0)
     }
 }
 
@@ -114,12 +123,15 @@ fn demands(peers: &[Peer], have: &BitSet, utility: &Utility) -> Vec<Demand> {
     let demands = listeners.flat_map(|(listener, peer)| {
         peer.needs.chunks.common(have).map(move |chunk| {
             let frames = peer.frames(chunk, utility).round().max(1.0) as u32;
+            let share = f64::from(frames) / f64::from(utility.params.frames);
+            let is_urgent = share <= URGENT_SHARE && peer.holds_others_up(utility);
             Demand {
                 listener,
                 weight: peer.weight_for(chunk, utility),
                 chunk,
                 is_own: peer.stripe.has(chunk),
                 frames,
+                urgency: is_urgent.then(|| share.recip().min(MOST_URGENT)),
             }
         })
     });
@@ -145,8 +157,11 @@ fn best_part(demands: &[Demand], shortest: u32, utility: &Utility) -> Option<Par
     {
         part.xor = part.xor.with(chunk).collect();
     }
-    let lengths = || served(demands, part).map(|at| demands[at].frames);
-    Some(Part { frames: shortest.clamp(lengths().min()?, lengths().max()?), ..part })
+    let served = || served(demands, part).map(|at| &demands[at]);
+    let lengths = || served().map(|demand| demand.frames);
+    // The other listeners lose each frame that an urgent top-up takes, so it is not drawn out.
+    let urgent = served().filter(|demand| demand.urgency.is_some()).map(|demand| demand.frames).max();
+    Some(Part { frames: urgent.unwrap_or(shortest.clamp(lengths().min()?, lengths().max()?)), ..part })
 }
 
 /// The chunk that adds most to a part, or to an empty one. Of equals it is the lowest in [rank](stripe::rank).
@@ -178,7 +193,7 @@ fn best_chunk(demands: &[Demand], part: Option<Part>, utility: &Utility) -> Opti
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::BoatId;
+    use driftnet_base::{BoatId, Fraction};
 
     use super::*;
     use crate::tdma::{
@@ -306,5 +321,31 @@ mod tests {
         peers.extend((1..=19).map(|id| peer(id, &[], &[u16::from(id > 10), 8, 9])));
         let plan = plan(&peers, &[0, 1, 2]);
         assert_eq!(chunks(plan.main()), BitSet::full(2));
+    }
+
+    /// A listener lacks so many symbols of the last chunk, and hears this share. It and three others lack the next.
+    fn parts_beside_traffic(is_relay: bool, missing: u16, link: f64) -> Vec<Part> {
+        let utility = Utility { meets_other_traffic: true, ..utility() };
+        let mut peers = [peer(1, &[], &[0, 1]), peer(2, &[], &[1]), peer(3, &[], &[1]), peer(4, &[], &[1])];
+        (peers[0].is_relay, peers[0].needs.partial) = (is_relay, vec![(0, missing)]);
+        peers[0].delivery.link.end_round(Some(Fraction::floor(link)));
+        peers[0].weigh(&utility);
+        Plan::new(&peers, &BitSet::full(2), SLOTS, &utility).parts
+    }
+
+    #[test]
+    fn beside_other_traffic_a_relays_short_top_up_goes_before_a_chunk_that_all_lack() {
+        let chunks = |(is_relay, missing)| {
+            Vec::from_iter(parts_beside_traffic(is_relay, missing, 0.8).iter().map(|part| part.chunk))
+        };
+        assert_eq!([(true, 20), (false, 20), (true, 150)].map(chunks), [vec![0, 1], vec![1], vec![1]]);
+    }
+
+    #[test]
+    fn such_a_top_up_is_as_long_as_the_senders_own_link_needs() {
+        for link in [0.5, 0.65, 0.8] {
+            let arrive = f64::from(parts_beside_traffic(true, 20, link)[0].frames) * link;
+            assert!((25.0..31.0).contains(&arrive), "{arrive} at {link}");
+        }
     }
 }

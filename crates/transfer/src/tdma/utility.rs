@@ -12,6 +12,10 @@ const WORST_PLANNED: f64 = 0.6;
 /// A delivery ratio within this factor of the usual is put down to chance.
 const CHANCE: f64 = 1.03;
 
+/// On a link whose ratio is known, a top-up allows for this many standard deviations of loss, and this many more symbols.
+const TOP_UP_DEVIATIONS: f64 = 2.0;
+const TOP_UP_SPARE: f64 = 3.0;
+
 /// `lag` is tuned for a delta of this many chunks.
 const USUAL_CHUNKS: f64 = 42.0;
 /// A shorter delta leaves a boat fewer rounds in which to catch up, so its weights are up to this many times as steep.
@@ -38,6 +42,8 @@ pub(super) struct Utility {
     pub own_queued: u16,
     /// Whether a far quicker radio feeds this boat, which then holds many more chunks than its listeners.
     pub is_outpaced: bool,
+    /// Whether other traffic spoils symbols, so that each [link](super::link) has a ratio of its own.
+    pub meets_other_traffic: bool,
 }
 
 impl Utility {
@@ -54,6 +60,7 @@ impl Utility {
             paced_lack: lack,
             own_queued: 0,
             is_outpaced: false,
+            meets_other_traffic: false,
         }
     }
 
@@ -65,6 +72,7 @@ impl Utility {
     pub fn begin_round(&mut self, cx: &Context, stream: &Stream, timing: &Timing) {
         self.now = cx.now;
         self.params = timing.round.params;
+        self.meets_other_traffic = timing.limits.meets_other_traffic();
         self.own_lack = stream.want.len() as f64;
         let most_gained = cx.chunks.first_radio().map_or(f64::MAX, |_| CHUNKS_A_ROUND);
         self.paced_lack = self.own_lack.max(self.paced_lack - most_gained);
@@ -86,6 +94,16 @@ impl Utility {
         let part =
             if missing == symbols { 1.0 } else { (missing / symbols).powf(self.config.top_up_margin_power) };
         missing / delivery + margin * part
+    }
+
+    /// The same beside other traffic, over a `link` with this ratio. The rounds then have little margin to share out. A link
+    /// never counts as better than they allow for, since the boats that do not speak may have worse.
+    pub fn frames_on(&self, link: Option<f64>, missing: u16) -> f64 {
+        let (usual, symbols) = (self.params.delivery.get(), f64::from(missing));
+        let delivery = link.map_or(usual, |link| link.clamp(usual * WORST_PLANNED, usual));
+        let margin = TOP_UP_DEVIATIONS * (symbols * (1.0 - delivery)).sqrt() + TOP_UP_SPARE;
+        let least = if missing == self.symbols { self.params.frames } else { 0 };
+        ((symbols + margin) / delivery).max(least.into())
     }
 }
 
