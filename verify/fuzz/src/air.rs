@@ -160,6 +160,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::AmILate { slot: 4 }.into(),
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
         tdma::Message::Pause.into(),
+        tdma::Message::Spill(tdma::Spill { sender: us, since: 4, late: 8000, spells: (21_551, 2) }).into(),
         tdma::Message::Timetable(tdma::Timetable { tag: 0, senders: [vec![us], vec![], vec![us]] }).into(),
         tdma::Message::Guests(vec![tdma::GuestNeeds {
             queued: 20,

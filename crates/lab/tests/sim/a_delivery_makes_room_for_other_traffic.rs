@@ -56,6 +56,15 @@ fn few_messages_are_lost_whether_they_go_one_hop_or_many() {
     }
 }
 
+/// Senders that cannot hear each other then wait for each other, and would fill the rests between their spells.
+#[test]
+fn messages_wait_little_where_radios_sense_further_than_they_hear() {
+    for sense in [1.8, 2.5] {
+        let report = deliver(&format!("{EVEN}\nsense = {sense}"), &[]);
+        assert!(report.other_traffic.as_ref().unwrap().delay_s < 0.08, "{report:#?}");
+    }
+}
+
 #[test]
 fn few_full_frames_are_lost() {
     let report = deliver(&EVEN.replace(" }", ", size = '1400B' }"), &[]);

@@ -151,6 +151,11 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
         ("pause", tdma::Message::Pause.into()),
         (
+            "spill",
+            tdma::Message::Spill(tdma::Spill { sender: TO, since: 400, late: 8000, spells: (21_551, 2) })
+                .into(),
+        ),
+        (
             "timetable",
             tdma::Message::Timetable(tdma::Timetable {
                 tag: 7,

@@ -91,3 +91,17 @@ fn a_staged_boat_waits_as_many_rounds_before_it_searches_for_a_model() {
     });
     assert_eq!((silent, yielding), (Some(4), Some(18)), "in minutes");
 }
+
+/// Spells of two periods fall in each other's rests, so the word must not wait for the next greeting.
+#[test]
+fn a_load_that_calls_for_longer_rests_is_told_at_once() {
+    let mut bench = Bench::with(RADIO);
+    let mut told_alone = |load| {
+        bench.node.state_other_traffic(RadioNumber::FIRST, OtherTraffic::Load(load));
+        (0..200).for_each(|_| bench.wait(0.05));
+        let said = bench.take_said();
+        let words = said.iter().filter(|it| matches!(it, Message::OtherTraffic(_))).count();
+        words > said.iter().filter(|it| matches!(it, Message::GradientAdvert(_))).count()
+    };
+    assert_eq!([0.03, 0.05, 0.1].map(&mut told_alone), [true, false, true]);
+}

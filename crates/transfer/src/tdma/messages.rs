@@ -57,6 +57,8 @@ pub enum Message {
     Pause,
     /// After a beacon: the senders that the coordinator has chosen.
     Timetable(Timetable),
+    /// A turn's symbols are falling in the rests between spells. From that turn's own sender: I have heeded this.
+    Spill(Spill),
 }
 
 impl Protocol for Message {
@@ -132,6 +134,16 @@ pub struct Timetable {
     pub tag: u8,
     /// The boats that each value of [`Params::phase`] favours, in place of those at that many hops.
     pub senders: [Vec<BoatId>; 3],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spill {
+    pub sender: BoatId,
+    /// The slot since which its symbols have been late, and by how much on average.
+    pub since: u16,
+    pub late: u32,
+    /// The spells that they were judged by: the period, and the symbols in each. A sender may be keeping others.
+    pub spells: (u32, u32),
 }
 
 /// A bid for the next round.

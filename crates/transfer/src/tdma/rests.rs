@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use driftnet_base::Fraction;
+use driftnet_base::{Fraction, Spells};
 
 /// Rounds are laid out in *air time*: the schedule's clock, less all the rests so far. Both are in microseconds.
 #[derive(Clone, Copy)]
@@ -24,6 +24,11 @@ impl Rests {
     pub fn new(period_ms: u64, duty: Fraction) -> Self {
         let period = if duty < Fraction::ONE { period_ms * 1000 } else { 1 };
         Self { period, spell: ((period as f64 * duty.get()) as u64).max(1) }
+    }
+
+    /// The rests between these [spells](super::yielding).
+    pub fn between(spells: Spells) -> Self {
+        Self { period: spells.period.as_micros() as u64, spell: spells.length().as_micros() as u64 }
     }
 
     pub fn air_time(self, clock: u64) -> u64 {

@@ -326,6 +326,31 @@ fn a_probe_takes_an_earlier_schedules_latency_only_if_symbols_may_have_held_up_i
     assert_eq!([latency(true), latency(false)], [5000, 21_000]);
 }
 
+#[test]
+fn a_schedule_that_follows_another_has_its_spells_at_the_same_moments_and_no_longer_a_latency() {
+    let mut world = World::new(1);
+    world.hold_a_delta();
+    world.spells = Some(Spells::of_length(millis(12), 0.58, SCHEDULE.params.frame_duration()));
+    let earlier = super::testing::joined(&world.cx());
+    world.now += seconds(70);
+    let (mut prober, to) = (Prober::new(Config::default()), world.id);
+    prober.cached.note(world.now, SCHEDULE);
+    prober.start(&world.cx(), NEIGHBOUR, SCHEDULE.stream.chunk(0));
+    let timing = loop {
+        if let Some(timing) = prober.poll(&mut world.cx(), Some(&earlier), false) {
+            break timing;
+        }
+        world.now += millis(50);
+        for payload in std::mem::take(&mut world.air.0) {
+            let Some(&Message::Ping { sent, .. }) = payload.decode() else { continue };
+            let pong = Message::Pong { to, sent, heard: sent + 25_000 };
+            prober.hear(&mut world.cx(), &Topology::default(), &Arrivals::default(), NEIGHBOUR, &pong);
+        }
+    };
+    let phase = |it: &Timing| u128::from(it.clock.read(world.now)) % world.spells.unwrap().period.as_micros();
+    assert_eq!((phase(&timing), timing.schedule.latency), (phase(&earlier), SCHEDULE.latency));
+}
+
 /// The latency that a probe finds, if frames take `one_way` once they are on the air. Other talk is queued ahead of the first
 /// ping, and pings and answers share the air. The neighbour that asked holds its own answers back for `held`.
 fn latency_found(bits_per_second: u64, one_way: Duration, held: Duration) -> Option<Duration> {
@@ -382,6 +407,21 @@ fn a_boat_that_has_just_started_listens_for_a_schedule_before_it_probes() {
         boat.world.air.1.sent > 0
     };
     assert!(!probes_after(seconds(3)) && probes_after(seconds(10)));
+}
+
+#[test]
+fn beside_other_traffic_it_listens_for_as_much_longer_as_rounds_take() {
+    let pings_after = |up| {
+        let mut boat = Boat::new();
+        boat.world.hold_a_delta();
+        boat.world.spells = Some(Spells::of_length(millis(12), 0.5, SCHEDULE.params.frame_duration()));
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.now += up;
+        boat.hear_ask(SCHEDULE.stream);
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.air.0.iter().any(|it| matches!(it.decode(), Some(Message::Ping { .. })))
+    };
+    assert!(!pings_after(seconds(10)) && pings_after(seconds(20)));
 }
 
 #[test]

@@ -56,6 +56,8 @@ pub(super) const HARMLESS_LEAP_US: u64 = 15_000;
 pub(super) const MAX_SLEW_US: u64 = 3000;
 /// How much of that slew one unproven boat may use, so that the next hop can still keep up.
 pub(super) const UNPROVEN_SLEW_US: u64 = MAX_SLEW_US / 2;
+/// For this long after a schedule has ended, its boats' clocks still agree to within a few milliseconds.
+pub(super) const CLOCKS_AGREE_FOR_US: u64 = 40_000_000;
 /// About what a relay needs to save a chunk and read it back. On a fast radio that is many frames.
 pub(super) const CHUNK_SAVE_TIME: Duration = Duration::from_millis(35);
 /// If frames are shorter than this, timings can only slow the pace. A batch then lasts little longer than the jitter,
@@ -78,6 +80,8 @@ pub(super) const LATE_HOST_LEAD_US: u64 = 100_000;
 pub(super) const MIN_BACKLOG_US: u32 = 12_000;
 /// Beside other traffic a symbol must be this late, since it may have waited behind all the tries of a message or two.
 pub(super) const BEHIND_OTHER_TRAFFIC_US: u32 = 100_000;
+/// Symbols in spells may seem this late on average, by the errors of two clocks and of the measured jitter.
+pub(super) const SEEMING_LATENESS_US: u64 = 2000;
 /// A symbol that comes after this long a silence begins a new run.
 pub(super) const RUN_TIMEOUT: Duration = seconds(4);
 /// While a steady run is heard this often, a stray symbol in its sender's name does not end it.

@@ -10,7 +10,7 @@ use driftnet_base::{BoatId, Spells, Time};
 
 use super::{
     Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
-    limits::Limits, round::Round, timers,
+    limits::Limits, rests::Rests, round::Round, timers,
 };
 use crate::{ControlSlots, Restraint};
 
@@ -78,7 +78,7 @@ pub(super) enum Heard {
 
 impl Timing {
     /// Begins a schedule just ahead of an election, with time for the neighbours to hear of it. The schedule rests when
-    /// one would whose clock now read `rests_by`.
+    /// one would whose clock now read `rests_by`, whether for a cap or between spells.
     pub fn coordinate(
         now: Time,
         config: Config,
@@ -89,8 +89,10 @@ impl Timing {
         let first = Round::at(&config, &schedule, 0)?;
         let election = first.steps().next()?.start;
         let reads = election.saturating_sub(3 * u64::from(schedule.params.delay));
-        let reads = rests_by.map_or(reads, |other| first.rests.in_phase(reads, other));
         let limits = coordinator.limits.clone();
+        let rests =
+            limits.spells.filter(|_| !schedule.params.has_rests()).map_or(first.rests, Rests::between);
+        let reads = rests_by.map_or(reads, |other| rests.in_phase(reads, other));
         let timing =
             Self::new(now, config, Schedule { expires: limits.expiry(reads), ..schedule }, limits, reads)?;
         Some(Self { coordinator: Some(coordinator), new_for: 0, ..timing })
@@ -124,6 +126,20 @@ impl Timing {
             self.lease_ends = self.lease_ends.min(ends);
         }
         (self.clock.read(now) < self.lease_ends).then_some(self)
+    }
+
+    /// A boat that joins is behind by its beacon's jitter, and over many hops that would move the spells by a whole period.
+    /// But a schedule has its spells when the one that it replaced had, so a boat that comes from that one knows the time.
+    pub fn keep_spells_of(&mut self, now: Time, earlier: &Self) {
+        let (reads, Params { delay, .. }) = (earlier.clock.read(now), self.schedule.params);
+        let is_fresh = reads < earlier.round.span.end + timers::CLOCKS_AGREE_FOR_US;
+        if let Some(spells) = self.limits.spells.filter(|_| is_fresh && !self.schedule.params.has_rests()) {
+            let period = spells.period.as_micros() as u64;
+            let lead = (reads % period + period - self.clock.read(now) % period) % period;
+            if lead <= u64::from(delay.saturating_sub(self.schedule.latency)).min(period / 2) {
+                self.clock.leap(lead, delay.into());
+            }
+        }
     }
 
     fn new(now: Time, config: Config, schedule: Schedule, limits: Limits, reads: u64) -> Option<Self> {
@@ -360,7 +376,7 @@ fn earliest_arrival(beacon: &Beacon, schedule: &Schedule) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::{Fraction, seconds};
+    use driftnet_base::{Fraction, millis, seconds};
 
     use super::*;
     use crate::{
@@ -399,6 +415,21 @@ mod tests {
         let now = Time(0) + seconds(281);
         let anew = Timing::join(now, config, older, limits(RADIO), &Beacon::default()).unwrap();
         assert!(anew.after(now, Some(&first)).is_some());
+    }
+
+    #[test]
+    fn a_boat_that_changes_schedules_keeps_its_spells_if_jitter_explains_the_difference() {
+        let spells = Some(Spells::of_length(millis(12), 0.5, PARAMS.frame_duration()));
+        let leap = |behind: u64, after_s| {
+            let (earlier, now) = (joined(&World::new(1).cx()), Time(0) + seconds(after_s));
+            let beacon = Beacon { clock: (1_000_000 - behind) / Beacon::TICK, ..Beacon::default() };
+            let mut timing = Timing::join(now, Config::default(), SCHEDULE, limits(RADIO), &beacon).unwrap();
+            let before = timing.clock.read(now);
+            timing.set_spells(spells);
+            timing.keep_spells_of(now, &earlier);
+            timing.clock.read(now) - before
+        };
+        assert_eq!([leap(8000, 10), leap(16_000, 10), leap(8000, 100)], [8000, 0, 0]);
     }
 
     #[test]

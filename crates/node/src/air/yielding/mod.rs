@@ -215,7 +215,8 @@ impl Yielding {
         let is_stricter = status.witness.is_some()
             && (before.witness.is_none()
                 || status.is_relayed && !before.is_relayed
-                || status.long_spells && status.share < before.share
+                // Until the neighbours have the same period, their spells fall in this station's rests.
+                || status.share < before.share
                 || self.gates < had_gates);
         if is_stricter {
             let is_own = before.witness.is_none() && status.witness == Some(cx.id)
