@@ -27,7 +27,7 @@ use driftnet_store::{DETECTORS as FILE, Memo, MemoWriter, Reading, Saving};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-pub use self::outgoing::Outgoing;
+pub use self::outgoing::{Outgoing, Sequel};
 use self::{left_behind::LeftBehind, outgoing::Started};
 use super::{spawn_thread, timers};
 

@@ -10,7 +10,7 @@ use driftnet_store::Done;
 use super::{
     Role,
     detector::{Exit, HookRunner, changes_model},
-    detector_record::DetectorRecord,
+    detector_record::{DetectorRecord, Sequel},
     diagnosis::{Symptom, Symptoms},
     inbox::Post,
     last_load,
@@ -236,10 +236,13 @@ impl TrackThreads {
             failure
         } else if let Some(answer) = self.detector.finish(&exit) {
             let hook = self.unloading.unwrap_or(call.hook);
-            if call.hook.loads() && answer == Answer::Passed {
-                for (stop, failure) in &exit.outgoing {
-                    self.record.note_stopped(node, call.track, stop, failure.is_none());
-                }
+            let sequel = match call.hook.loads() && answer == Answer::Passed {
+                true if exit.outgoing.were_restarted => Sequel::LoadedAfterRestart,
+                true => Sequel::Loaded,
+                false => Sequel::NotLoaded,
+            };
+            for (stop, failure) in &exit.outgoing.stops {
+                self.record.note_stopped(node, &call, stop, failure.is_none(), sequel);
             }
             if hook.loads() && answer == Answer::Passed {
                 self.record.note_loaded(call.track, self.detector.commands(), &call.folder);
@@ -249,7 +252,7 @@ impl TrackThreads {
         } else {
             return;
         };
-        let outgoing = exit.outgoing.into_iter().find_map(|(_, it)| it).filter(|_| failure.is_none());
+        let outgoing = exit.outgoing.stops.into_iter().find_map(|(_, it)| it).filter(|_| failure.is_none());
         self.note(call.clone(), failure);
         if outgoing.is_some() {
             self.note(DetectorCall { hook: Hook::Stop, version: Version::UNKNOWN, ..call }, outgoing);

@@ -21,8 +21,13 @@ use crate::{
     supervisor::{Failure, Outcome, Supervisor},
 };
 
-/// Each outgoing `stop` that ran, and why it failed.
-pub type Stopped = Vec<(CommandLine, Option<Failure>)>;
+#[derive(Default)]
+pub struct Stopped {
+    /// Each outgoing `stop` that ran, and why it failed.
+    pub stops: Vec<(CommandLine, Option<Failure>)>,
+    /// Whether the outgoing `activate`s ran after them.
+    pub were_restarted: bool,
+}
 
 #[derive(Default)]
 pub(super) struct OutgoingTasks {
@@ -63,7 +68,7 @@ impl HookThread {
         OutgoingTasks { stops, mut second_try, is_aborted }: OutgoingTasks,
     ) -> (Result<String, Failure>, Stopped) {
         if stops.is_empty() {
-            return (self.run(task), Vec::new());
+            return (self.run(task), Stopped::default());
         }
         // An `activate` that an earlier run has left could start its service again.
         self.end_last_load();
@@ -76,7 +81,7 @@ impl HookThread {
         if !task.call.hook.loads() {
             return (self.run(task), self.wait_for_stops(begun, deadline));
         }
-        let stopped = self.wait_for_stops(begun, deadline);
+        let mut stopped = self.wait_for_stops(begun, deadline);
         let goes_on = || !is_aborted.load(Ordering::Relaxed);
         if !goes_on() {
             return (Err("it was aborted".to_owned().into()), stopped);
@@ -85,6 +90,7 @@ impl HookThread {
         let mut result = self.run(task);
         // The two may share a service, which only the outgoing `activate` can start.
         if result.is_err() {
+            stopped.were_restarted = !second_try.is_empty();
             second_try.into_iter().take_while(|_| goes_on()).for_each(|it| result = self.run(it));
         }
         (result, stopped)
@@ -101,13 +107,13 @@ impl HookThread {
             self.end(supervisor, result.is_err().then_some(STOP_LIMIT));
             result
         };
-        let mut stopped = Stopped::new();
+        let mut stopped = Stopped::default();
         for (line, supervisor) in begun {
             let failure = supervisor.and_then(&mut wait).err();
             let failure =
                 failure.map(|it| Failure { line: format!("an earlier config's `stop`: {}", it.line), ..it });
             failure.iter().for_each(|it| complain(&call, &it.to_string()));
-            stopped.push((line, failure));
+            stopped.stops.push((line, failure));
         }
         stopped
     }

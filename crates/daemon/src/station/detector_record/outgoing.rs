@@ -11,7 +11,8 @@
 //!                                 Failed
 //! ```
 //!
-//! Withdrawn commands may be a thief's, and so are due only if their model is rolled back.
+//! Commands that a second try has started again go back to waiting. Those that are withdrawn or have never worked could not
+//! start a shared service again, and so are due only if their model is rolled back.
 
 use std::{
     collections::BTreeSet,
@@ -20,7 +21,7 @@ use std::{
 
 use driftnet_host::config::{CommandLine, Detector};
 use driftnet_node::{DetectorCall, Node};
-use driftnet_release::{Release, TrackName};
+use driftnet_release::{Release, TrackName, Trust};
 use driftnet_store::version_folder;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,15 @@ pub struct Outgoing {
     pub restart: Option<CommandLine>,
 }
 
+/// What came of a command beside which an outgoing `stop` ran.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sequel {
+    Loaded,
+    /// The load passed only after the outgoing `activate`s had run, so their detectors have its model too.
+    LoadedAfterRestart,
+    NotLoaded,
+}
+
 impl Started {
     fn new(commands: Given, has_worked: bool) -> Self {
         Self { commands, has_worked, folders: BTreeSet::new(), left: None, phase: Phase::Waiting }
@@ -62,6 +72,10 @@ impl Started {
 
     fn is(&self, commands: &Detector) -> bool {
         self.commands.detector.activate == commands.activate
+    }
+
+    fn may_restart(&self, trust: &Trust) -> bool {
+        self.has_worked && trust.withdrawn(&self.commands.source).is_none()
     }
 
     fn rolled_back(&mut self, node: &Node) -> Option<Vec<Release>> {
@@ -152,14 +166,14 @@ impl DetectorRecord {
         // An outgoing detector whose model is unknown goes with the first that the commands in use replace.
         let offered = own.filter(|it| it.has_worked).map(|it| it.folders.clone()).unwrap_or_default();
         for it in state.outgoing(track, in_use) {
-            let stands = trust.withdrawn(&it.commands.source).is_none();
+            let may_restart = it.may_restart(trust);
             let had = if it.folders.is_empty() { &offered } else { &it.folders };
             let replaces_model = !call.hook.loads() || had.iter().any(|it| *it != call.folder);
             let is_due = it.phase == Phase::Due || it.phase == Phase::Waiting && replaces_model;
-            if is_due && stands || it.rolled_back(node).is_some() {
+            if is_due && may_restart || it.rolled_back(node).is_some() {
                 it.phase = Phase::Due;
                 let Detector { activate, stop, .. } = it.commands.detector.clone();
-                let restart = activate.filter(|_| stands && it.has_worked);
+                let restart = activate.filter(|_| may_restart);
                 due.extend(stop.map(|stop| Outgoing { stop, restart }));
             }
         }
@@ -169,15 +183,37 @@ impl DetectorRecord {
         due
     }
 
-    /// Call when a load has passed, with each `stop` that ran before it and whether that succeeded.
-    pub fn note_stopped(&self, node: &Node, track: TrackName, stop: &CommandLine, has_succeeded: bool) {
+    /// Call when a command has ended, with each `stop` that ran beside it and whether that succeeded.
+    pub fn note_stopped(
+        &self,
+        node: &Node,
+        call: &DetectorCall,
+        stop: &CommandLine,
+        has_succeeded: bool,
+        sequel: Sequel,
+    ) {
         let state = &mut *self.state();
-        state.entries.started.entry(track).or_default().retain_mut(|it| {
+        state.entries.started.entry(call.track).or_default().retain_mut(|it| {
             if it.phase != Phase::Due || it.commands.detector.stop.as_ref() != Some(stop) {
                 return true;
             }
-            it.phase = Phase::Failed;
-            !has_succeeded && it.rolled_back(node).is_none()
+            let may_restart = it.may_restart(node.ledgers().trust());
+            match sequel {
+                // The next load may need the `activate`. Without one, to repeat the `stop` could only do harm.
+                Sequel::NotLoaded => may_restart || !has_succeeded,
+                Sequel::LoadedAfterRestart if may_restart => {
+                    if has_succeeded {
+                        *it = Started::new(it.commands.clone(), true);
+                    }
+                    it.folders.insert(call.folder.clone());
+                    it.phase = Phase::Waiting;
+                    true
+                }
+                Sequel::Loaded | Sequel::LoadedAfterRestart => {
+                    it.phase = Phase::Failed;
+                    !has_succeeded && it.rolled_back(node).is_none()
+                }
+            }
         });
         state.save();
     }

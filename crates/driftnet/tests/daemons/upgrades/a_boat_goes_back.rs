@@ -326,9 +326,8 @@ fn in_time_for_a_models_rollback_from_a_program_that_freezes_in_the_middle_of_th
     // Only the program on trial sets the variable, so only its `activate` freezes the daemon.
     let freeze =
         "[ -z \"$ON_TRIAL\" ] || { touch frozen; kill -STOP $ON_TRIAL; exit; }; echo $DRIFTNET_VERSION";
-    BOATS
-        .iter()
-        .for_each(|boat| harbour.configure(boat, &DETECTOR.replace("echo $DRIFTNET_VERSION", freeze)));
+    // Brant hears only through auk, and the 30 seconds are promised from when it hears. So auk must not freeze.
+    harbour.configure("brant", &DETECTOR.replace("echo $DRIFTNET_VERSION", freeze));
     let harbour = harbour.launch(&BOATS);
     harbour.assert_leaves_model_in_time("brant", "export ON_TRIAL=$$; touch ready");
     assert!(harbour.path("brant/frozen").exists());

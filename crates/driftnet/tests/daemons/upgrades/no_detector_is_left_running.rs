@@ -139,6 +139,51 @@ fn a_service_that_both_share_is_started_again() {
 }
 
 #[test]
+fn a_service_that_a_second_try_has_started_is_stopped_by_the_next_revert() {
+    let harbour = on_model_2(&service("old"));
+    let fails_once = "! rm slip && echo $DRIFTNET_VERSION > new";
+    keep(&harbour, &commands(fails_once, "echo off > new"));
+    fs::write(harbour.path("auk/slip"), "").unwrap();
+    take_model(&harbour, 3);
+    assert_eq!([has(&harbour, "old"), has(&harbour, "new")], ["3", "3"]);
+    harbour.at_shore("rollback 3");
+    harbour.wait_on("auk", "default", 2);
+    assert_eq!([has(&harbour, "old"), has(&harbour, "new")], ["off", "2"]);
+}
+
+/// The boat's own `activate` only asks a running service to load. A config that has a slip, and stops that service, has failed.
+fn after_a_config_that_never_worked() -> Harbour {
+    let harbour = on_model_2(&commands(
+        "! { grep -q off one && touch refused; } && echo $DRIFTNET_VERSION > one",
+        "echo idle > one",
+    ));
+    harbour.publish_config(2, &commands("exit 1", "echo off > one; echo one >> stops"));
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_until("it goes back", || harbour.read("auk/log").contains("went_back"));
+    harbour.at_shore(&format!("rollback 2 --track {CONFIG}"));
+    harbour.wait_on("auk", CONFIG, 1);
+    harbour.wait_on("auk", "default", 2);
+    harbour
+}
+
+#[test]
+fn commands_that_never_worked_stop_nothing_at_a_switch() {
+    let harbour = after_a_config_that_never_worked();
+    take_model(&harbour, 3);
+    assert_eq!([has(&harbour, "one"), has(&harbour, "stops")], ["3", ""]);
+}
+
+#[test]
+fn and_only_once_at_a_revert() {
+    let harbour = after_a_config_that_never_worked();
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("a load has failed", || harbour.path("auk/refused").exists());
+    fs::write(harbour.path("auk/one"), "started by hand").unwrap();
+    harbour.wait_on("auk", "default", 1);
+    assert_eq!([has(&harbour, "one"), has(&harbour, "stops")], ["1", "one"]);
+}
+
+#[test]
 fn a_boat_that_gives_up_control_stops_nothing() {
     let harbour = on_model_2(&service("old"));
     keep(&harbour, &commands("true", "true"));
