@@ -32,7 +32,7 @@ impl Families {
         for line in text.split(['\n', '\r']).map(|line| without_times(line).to_lowercase()) {
             let words = words(&line);
             if let Some((kind, which)) =
-                kind_and_which(&words).filter(|it| line.contains('=') || !is_a_state(it.1))
+                kind_and_which(&words).filter(|it| line.contains('=') || !has_one_of(STATES, it.1))
             {
                 settings.entry(kind.to_owned()).or_default().insert(which.to_owned());
             }
@@ -68,7 +68,7 @@ impl Families {
         };
         let is_surely_a_kind =
             kind.split(['_', '-', '.']).any(|it| has_one_of(PARTS, it) && !has_one_of(SETTINGS, it));
-        self.varied.contains(kind) || is_surely_a_kind && !which.contains('/') && !is_a_state(which)
+        self.varied.contains(kind) || is_surely_a_kind && !which.contains('/') && !is_a_state(which, &line)
     }
 }
 
@@ -93,9 +93,9 @@ fn may_be_a_kind(name: &str) -> bool {
         && !name.split(['_', '-', '.']).any(|word| is_a_plural(word) || is_a_participle(word))
 }
 
-/// Parts may be named so too, as `camera=working` and `camera=landing` are, and then come in a family.
-fn is_a_state(word: &str) -> bool {
-    has_one_of(STATES, word) || is_a_participle(word)
+/// A participle tells of a state only in a phrase, such as `opening camera`. In `class: seaweed` it is a name.
+fn is_a_state(word: &str, line: &str) -> bool {
+    has_one_of(STATES, word) || is_a_participle(word) && !line.contains(['=', ':'])
 }
 
 /// Short words such as `red`, `feed` and `wing` are none.

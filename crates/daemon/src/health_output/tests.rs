@@ -362,6 +362,10 @@ fn a_setting_that_varies_heads_the_sections_of_parts() {
         "camera=/dev/video0\nscore=0.2\ncamera=/dev/video1\nscore=0.97",
         "camera=working\nscore=0.2\ncamera=landing\nscore=0.97",
         "score=0.2\ncamera=rear\nscore=0.97",
+        "class: buoy\nscore: 0.2\nclass: seaweed\nscore: 0.97",
+        "camera: forward-facing\nscore: 0.2\ncamera: rear-facing\nscore: 0.97",
+        "docking camera\nscore=0.2\nlanding camera\nscore=0.97",
+        "score: 0.2\nclass: seaweed\nscore: 0.97",
     ] {
         assert_eq!(score(printed), None, "{printed:?}");
     }
