@@ -53,9 +53,36 @@ These are means of convoys, patrols and survey, with halves forced on. The load 
 At 7%, two fleets tied and patrols made all the difference. Uneven traffic loses 5%, since halves then slow the whole fleet for the sake of one place.
 So halves begin at a load of 12%, and never beside relayed traffic. The rule is a formula, so that it carries over to other rates and lengths: hidden hosts
 take half of the load, their frames come at random, and halves must gain 6% on that reckoning. It gives 8% at 500 kbps, and no load at 11 Mbps or beside full frames.
-Only 2 Mbps and frames of 200 bytes were used to fit it.
+Only 2 Mbps and frames of 200 bytes were used to fit it. These two checks came later, at `even` 10% on convoys, survey and harbours:
+
+| Radio | Whole | Halves |
+|---|---|---|
+| 500 kbps, and 8 MB | 2,217; 2.7; 6.8; 2.23 | 1,998; 2.5; 7.8; 2.14 |
+| Physical air with sense 1.3 | 1,029; 2.4; **17.6**; 1.98 | 1,011; 3.0; **19.0**; 1.97 |
+
+On physical air halves gain next to nothing, probably because a weak hidden frame spoils no symbol there, and a wider sense leaves fewer hosts hidden.
+Control's limits were missed on that air with or without halves, since these runs had no remedy for senders that defer to each other.
 
 We also let [each sender choose](940-each-sender-chooses.patch), in a patch for 316a2ae5, by the load in its own range, within the old period. It left out one symbol in 13 to keep the share.
 That took 1,052 s at `even` 10%, against 990 for the fleet's choice, and 749 at `local` 10%, against 728 with no halves. Without leaving any out it took 1,161 and 736.
 
 Thirds were not built. They cost 16% more air. By the same reckoning they tie with halves at 10%, and gain 5% on them at 20%, where control's limits are missed anyway.
+
+## At full size
+
+Each run has 45 MB and 1,000 boats beside `even` 10%, and no other change. The fleets have seed 94002, and each cell is one run. Convoys ran the first version, with four halves.
+
+| Fleet | Whole | Halves |
+|---|---|---|
+| convoys | 2,741; 0.9; 6.5; **2.22** | 2,559; 0.9; 8.7; **2.02** |
+| patrols | 2,994; 1.6; 9.0; **2.26** | 2,875; 1.7; 8.6; **2.12** |
+
+That is 7 and 4%, where the emulation had 13, and **halves alone keep neither 2,500 s nor two copies**. We did not measure why the emulation did better. It also halved the beacons,
+and it had one code of twice the length. Here a listener waits for the unluckier half, which by reckoning costs 1.3% more symbols.
+
+## Costs
+
+- Decoding a chunk of 1.09 MB took 25.1 ms from halves, and 24.7 from whole symbols. Meanwhile it holds about 1 MB more.
+- A station handles twice the frames, and so does the simulator.
+- Histories on a silent channel, and beside 4%, are the same to the byte as before.
+- A boat on 0.4.0 among real daemons that sent halves took a model, a rollback and then the new program, in 613 s. `verify/upgrade/halves.py` repeats that.
