@@ -30,7 +30,7 @@ pub use neighbours::{Neighbour, Neighbours, UNREACHABLE};
 pub use position::{Coordinates, EARTH_RADIUS, Position};
 pub use progress::{Progress, ProgressRule};
 pub use promises::Promises;
-pub use radio::{CAP_WINDOW, LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind, RadioNumber};
+pub use radio::{CAP_WINDOW, FAR_TOO_SLOW, LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind, RadioNumber};
 pub use recent::Recent;
 pub use slots::ControlSlots;
 pub use spells::{Rests, Spells};
@@ -39,3 +39,7 @@ pub use time::{Time, backoff, millis, seconds};
 pub use token_bucket::TokenBucket;
 pub use trickle::Trickle;
 pub use xor::XorSet;
+pub fn knob(name: &str, default: f64) -> f64 { //DBG
+    thread_local!(static K: Vec<(String, f64)> = std::env::vars().filter(|it| it.0.starts_with("DN_")).map(|(k, v)| (k, v.parse().unwrap())).collect()); //DBG
+    K.with(|k| k.iter().find(|it| it.0 == name).map_or(default, |it| it.1)) //DBG
+} //DBG

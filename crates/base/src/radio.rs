@@ -24,6 +24,9 @@ const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 /// The rate that waits are tuned for, and at which a release is promised within 15 minutes.
 const USUAL_BITS_PER_SECOND: f64 = 2e6;
 
+/// The operator is told of a radio whose symbols take this many times as long as its config says.
+pub const FAR_TOO_SLOW: f64 = 1.6;
+
 /// The lowest cap that is accepted. A cap of 0.1 did not hold among 200 neighbours.
 pub const LEAST_SHARE: f64 = 0.2;
 /// Under a cap, senders go this many times slower again, to leave room for the neighbours' talk, which they cannot
@@ -170,6 +173,14 @@ impl Radio {
     pub fn extra_airtime(&self, len: usize) -> Duration {
         let usual = Self { bits_per_second: USUAL_BITS_PER_SECOND as u64, ..*self };
         self.bare_airtime(len).saturating_sub(usual.bare_airtime(len))
+    }
+
+    /// This radio, at the rate at which the longest datagram holds the air for so long.
+    pub fn with_symbol_time(self, time: Duration) -> Self {
+        let gaps = Self { bits_per_second: u64::MAX, ..self }.bare_airtime(MAX_DATAGRAM);
+        let bits = (MAX_DATAGRAM as u64 + DATAGRAM_OVERHEAD) * 8;
+        let micros = (time.saturating_sub(gaps).as_micros() as u64).max(1);
+        Self { bits_per_second: (bits * 1_000_000 / micros).max(1), ..self }
     }
 
     #[inline]

@@ -59,7 +59,7 @@ pub struct Options {
     #[arg(long, value_delimiter = ',')]
     names: Vec<Names>,
     /// Lies that it may not tell, so as to see past those that are known to work
-    #[arg(long, value_delimiter = ',', default_value = "traffic")]
+    #[arg(long, value_delimiter = ',', default_value = "traffic,rate")]
     without: Vec<Lie>,
     /// Instead of searching, play this in every place: '{ names = "alias", lies = { claim = 9 } }'
     #[arg(long = "scheme", value_name = "TOML", value_parser = parse)]

@@ -112,6 +112,9 @@ pub enum Happening {
     Radio {
         loss: f64,
     },
+    Rate {
+        times: f64,
+    },
     #[serde(rename = "radio-off")]
     RadioOff,
     #[serde(rename = "radio-on")]

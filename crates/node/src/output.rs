@@ -366,7 +366,8 @@ pub enum Event {
         boat: BoatId,
         seconds: u64,
     },
-    /// The link from this station carries far less than `radio.rate` says. The transfer goes on, as fast as the link allows.
+    /// The link from this station, or the station's own radio, carries far less than `radio.rate` says. The transfer goes on,
+    /// as fast as that allows.
     SlowerThanRate {
         boat: BoatId,
         measured_bps: u64,

@@ -88,6 +88,7 @@ pub(crate) mod kind {
     pub const PAUSE_RECEIPT: u8 = 91;
     pub const POSTSCRIPT: u8 = 100;
     pub const LAST_WORDS: u8 = 110;
+    pub const SLOW_RADIO: u8 = 120;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

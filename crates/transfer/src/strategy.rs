@@ -59,6 +59,11 @@ pub trait Strategy: Send {
         None
     }
 
+    /// The bits a second that the radio has been found to carry, if that has long been far under its configured rate.
+    fn take_true_rate(&mut self) -> Option<u64> {
+        None
+    }
+
     /// At a shore: what the boats have last reported of where they are. It replaces any earlier map.
     fn set_map(&mut self, _map: Arc<[Whereabouts]>) {}
 }

@@ -49,6 +49,7 @@ pub fn run(input: &[u8]) {
     let _ = LastWords::verify(&statement, &roster(), ledger.trust());
     let _ = Echo::verify(&statement, ledger.trust());
     let _ = SplitReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust());
+    let _ = driftnet_release::SlowRadioReport::verify(&statement, |boat| Some(boat_key(boat).public()), ledger.trust().fleet());
     let _ = crosses_by(&statement);
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };

@@ -193,6 +193,7 @@ pub(super) fn remedy(alert: &Alert) -> &'static str {
         Alert::AirOrderLost => {
             "Give `driftnet deliveries` the order that you want. If the other is not yours, rotate the rollout key"
         }
+        Alert::SlowRadio { .. } => "See to the radios, or put their true rate in the config",
         Alert::HearsNoBoat => "See to shore's radio. If that works, find out whether the boats still run",
         Alert::UnrecordedRollback(_) => {
             "If one of yours gave it, roll it back here too. If not, rotate the rollout key"
@@ -241,6 +242,9 @@ pub(super) fn trouble(alert: &Alert) -> String {
         }
         Alert::AirOrderLost => {
             "shore's last order about deliveries may have been replaced by one that its log lacks".into()
+        }
+        Alert::SlowRadio { name, radio, percent } => {
+            format!("radio {radio} of {name} has about {percent}% of its stated rate, and others may be as slow")
         }
         Alert::HearsNoBoat => "shore has heard no boat for 15 minutes, so it can judge no version".into(),
         Alert::UnrecordedRollback(version) => {

@@ -302,6 +302,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::AirOrderLost
             | Alert::UnknownBoats
             | Alert::Split
+            | Alert::SlowRadio { .. }
             | Alert::MaySwitchFails
             | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,

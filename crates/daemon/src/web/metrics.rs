@@ -206,6 +206,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("shore", count(|alert| matches!(alert, Alert::Shore { .. }))),
         ("unknown_boats", count(|alert| *alert == Alert::UnknownBoats)),
         ("split", count(|alert| *alert == Alert::Split)),
+        ("slow_radio", count(|alert| matches!(alert, Alert::SlowRadio { .. }))),
         ("may_switch_fails", count(|alert| *alert == Alert::MaySwitchFails)),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
     ];

@@ -275,7 +275,7 @@ impl<F: Clone> Links<F> {
         }
         let until = match &mut frame {
             Cargo::Ours(frame) => {
-                let until = medium.now + medium.airtime(frame.length);
+                let until = medium.now + medium.airtime(from, frame.length);
                 if let Some(occupancy) = &mut medium.occupancy {
                     occupancy.note(from, from, Side::Out, medium.now, until);
                     occupancy.note(from, to, Side::In, medium.now, until);
@@ -284,7 +284,7 @@ impl<F: Clone> Links<F> {
             }
             // The link is held for the acknowledgement too, whether or not that comes.
             Cargo::Other(hop) => medium.with_others(|others, medium| {
-                let until = medium.now + medium.other_airtime() + medium.acknowledgement_airtime();
+                let until = medium.now + medium.other_airtime(from) + medium.acknowledgement_airtime(to);
                 others.begin_try(medium.now, from, hop);
                 others.occupy(medium, from, to, until);
                 until

@@ -45,6 +45,8 @@ pub struct Medium {
     parted: BTreeMap<(Station, Station), Link>,
     /// The mean loss of the frames that each station receives.
     loss: Vec<f64>,
+    /// How many times as fast as the settings say each station sends.
+    speeds: Vec<f64>,
     pub(super) meter: AirMeter,
     /// Measuring occupancy slows a run, so it is done only when there is a cap to hold to.
     pub(super) occupancy: Option<Occupancy>,
@@ -96,6 +98,7 @@ pub(super) enum Change {
     Sail(Vec<Station>, Point, Micros),
     Put(Vec<Point>),
     SetLoss(Vec<Station>, f64),
+    SetSpeed(Vec<Station>, f64),
     SetCounting(bool),
     StopCounting(Vec<Station>),
 }
@@ -115,6 +118,7 @@ impl Medium {
             links: vec![Vec::new(); stations],
             parted: BTreeMap::new(),
             loss: vec![scenario.radio.loss.0; stations],
+            speeds: vec![1.0; stations],
             meter: AirMeter::new(stations),
             occupancy: scenario.radio.share.map(|_| Occupancy::new(stations)),
             link_seed: others.as_ref().map(|_| shifted_dice(scenario.seed, "links", 0).random()),
@@ -165,6 +169,11 @@ impl Medium {
         self.apply(Change::SetLoss(stations.into(), loss));
     }
 
+    /// These stations send this many times as fast as the settings say.
+    pub fn set_speed(&mut self, stations: &[Station], times: f64) {
+        self.apply(Change::SetSpeed(stations.into(), times));
+    }
+
     pub(super) fn apply(&mut self, change: Change) {
         self.others.iter_mut().for_each(|others| others.note_change(self.now, change.clone()));
         match change {
@@ -174,6 +183,7 @@ impl Medium {
             Change::Sail(stations, by, over) => self.sea.sail(self.now, &stations, by, over),
             Change::Put(points) => self.sea.put(points),
             Change::SetLoss(stations, loss) => return self.change_loss(&stations, loss),
+            Change::SetSpeed(stations, times) => return stations.iter().for_each(|&it| self.speeds[it] = times),
             Change::SetCounting(counting) => return self.meter.counting = counting,
             Change::StopCounting(stations) => return self.leave_out(&stations),
         }
@@ -342,16 +352,21 @@ impl Medium {
         links.iter().for_each(|link| _ = black_box((link.bytes, link.excess_loss)));
     }
 
-    pub(super) fn airtime(&self, length: usize) -> Micros {
-        self.settings.airtime(length)
+    pub(super) fn airtime(&self, from: Station, length: usize) -> Micros {
+        self.at_speed_of(from, self.settings.airtime(length))
     }
 
-    pub(super) fn other_airtime(&self) -> Micros {
-        self.airtime(self.settings.other_traffic.size.0 as usize)
+    pub(super) fn other_airtime(&self, from: Station) -> Micros {
+        self.airtime(from, self.settings.other_traffic.size.0 as usize)
     }
 
-    pub(super) fn acknowledgement_airtime(&self) -> Micros {
-        self.settings.bare_airtime(ACKNOWLEDGEMENT_BYTES)
+    pub(super) fn acknowledgement_airtime(&self, from: Station) -> Micros {
+        self.at_speed_of(from, self.settings.bare_airtime(ACKNOWLEDGEMENT_BYTES))
+    }
+
+    fn at_speed_of(&self, station: Station, airtime: Micros) -> Micros {
+        let preamble = self.settings.preamble.0;
+        preamble + ((airtime - preamble) as f64 / self.speeds[station]) as Micros
     }
 
     /// Whether a frame of other traffic, which did not collide, gets to its addressee.

@@ -151,6 +151,12 @@ pub enum Action {
         boats: Option<Boats>,
         radio: Option<RadioNumber>,
     },
+    /// Their radios send this many times as fast as the scenario's `rate`. The stations are not told.
+    Rate {
+        times: f64,
+        boats: Option<Boats>,
+        radio: Option<RadioNumber>,
+    },
     RadioOff {
         boats: Boats,
         radio: Option<RadioNumber>,
@@ -346,6 +352,7 @@ impl Action {
             Self::Cut { radio, .. }
             | Self::Heal { radio, .. }
             | Self::Radio { radio, .. }
+            | Self::Rate { radio, .. }
             | Self::RadioOff { radio, .. }
             | Self::RadioOn { radio, .. } => radio,
             _ => None,
@@ -375,6 +382,7 @@ impl Action {
             Self::Heal { boats, .. }
             | Self::HealBackhaul { boats }
             | Self::Radio { boats, .. }
+            | Self::Rate { boats, .. }
             | Self::Weather { boats, .. } => boats.as_ref(),
             Self::Cut { boats, .. }
             | Self::RadioOff { boats, .. }

@@ -16,6 +16,7 @@ mod images;
 mod moments;
 mod other_traffic;
 mod radios;
+mod rates;
 mod shores;
 mod story;
 mod tracks;
@@ -83,6 +84,8 @@ pub const AIR_ORDERS: Range<u64> = 500_000_000..600_000_000;
 pub const SHARED_AIR: Range<u64> = 800_000_000..900_000_000;
 /// Those of them also draw gates, which some boats lack and which die.
 pub const GATES: Range<u64> = 850_000_000..900_000_000;
+/// These seeds draw radios whose rate is wrong, and changes. Most draw other traffic, and some gates.
+pub const WRONG_RATES: Range<u64> = 200_000_000..300_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -206,15 +209,20 @@ impl Draw {
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
+        let at_a_wrong_rate = |part, in_four| WRONG_RATES.contains(&seed) && dice(seed, part, 4).random_ratio(in_four, 4);
         if SHARED_AIR.contains(&seed)
+            || at_a_wrong_rate("swarm's other traffic", 3)
             || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's other traffic", 4)
             || crosses("swarm's other traffic")
             || joins("swarm's other traffic", 5)
         {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
         }
-        if GATES.contains(&seed) || scenario.contains("other_traffic") && joins("swarm's gates", 2) {
+        if GATES.contains(&seed) || scenario.contains("other_traffic") && (joins("swarm's gates", 2) || at_a_wrong_rate("swarm's gates", 1)) {
             scenario = gates::add(&scenario, dice(seed, "swarm's gates", 0));
+        }
+        if WRONG_RATES.contains(&seed) {
+            scenario = rates::add(&scenario, dice(seed, "swarm's rates", 0));
         }
         if SEVERAL_RADIOS.contains(&seed) || crosses("swarm's radios") || joins("swarm's radios", 3) {
             scenario = radios::add(&scenario, dice(seed, "swarm's radios", 0));

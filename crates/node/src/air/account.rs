@@ -74,7 +74,7 @@ impl Account {
     /// Later frames are charged at the new limit's price. Earlier debts stand.
     pub fn change_limit(&mut self, change: impl FnOnce(&mut Limit)) {
         change(&mut self.limit);
-        self.radio.share = self.limit.share();
+        self.radio = Radio { share: self.limit.share(), ..self.limit.radio };
     }
 
     pub fn heard(&mut self, now: Time, charge: Charge) {

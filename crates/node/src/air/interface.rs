@@ -5,10 +5,10 @@ use std::time::Duration;
 use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Spells, Time, crowd};
 use driftnet_transfer::Restraint;
 
-use super::{Class, Egress, InterfaceCounters, timers, yielding::Yielding};
+use super::{Class, Egress, InterfaceCounters, TrueRate, timers, yielding::Yielding};
 use crate::{
     context::Context,
-    wire::{Frame, Message},
+    wire::{Frame, Message, RateWord},
 };
 
 /// The bytes in a usual hello, with its greetings.
@@ -25,6 +25,7 @@ pub(crate) struct Interface {
     pub heard_at: Option<Time>,
     pub strays: u64,
     pub yielding: Yielding,
+    pub rate: TrueRate,
     sweep_at: Time,
 }
 
@@ -39,6 +40,7 @@ impl Interface {
             heard_at: None,
             strays: 0,
             yielding: Yielding::new(cx.now, radio),
+            rate: TrueRate::new(radio),
             sweep_at: cx.now,
         }
     }
@@ -52,6 +54,7 @@ impl Interface {
         if cx.now >= self.sweep_at {
             self.sweep_at = cx.now + timers::SWEEP_INTERVAL;
             self.neighbours.forget_the_silent(cx.now, self.hellos_apart(cx), self.egress.has_control_slots());
+            self.rate.review(cx.now);
             self.yielding.forget_all_but(&self.neighbours);
             self.egress.set_crowd(cx.now, self.neighbours.crowd());
         }
@@ -60,6 +63,9 @@ impl Interface {
     }
 
     fn poll_yielding(&mut self, cx: &mut Context) {
+        if self.yielding.set_radio(self.rate.radio()) {
+            self.egress.set_rate(self.rate.radio().bits_per_second);
+        }
         if self.yielding.review(cx, self.neighbours.crowd()) {
             self.egress.leave_room(self.yielding.status.share);
             self.egress.enclosure = self.yielding.word(cx.now);
@@ -110,6 +116,12 @@ impl Interface {
             self.yielding.hear(cx.now, frame.sender, messages);
         }
         self.egress.set_crowd(cx.now, self.neighbours.crowd());
+    }
+
+    pub fn hear_of_rate(&mut self, cx: &mut Context, from: BoatId, word: RateWord) {
+        if let Some(answer) = self.rate.hear(cx, &self.neighbours, self.yielding.status.own_load, from, word) {
+            self.send(cx, Class::Control, None, &[answer]);
+        }
     }
 
     pub fn send(&mut self, cx: &mut Context, class: Class, to: Option<BoatId>, messages: &[Message]) {

@@ -12,8 +12,8 @@ const WITHIN_A_CAP: f64 = 0.5;
 const MORE_SYMBOLS: f64 = 1.75;
 
 pub(super) struct Limit {
-    /// Its share is the config's cap.
-    radio: Radio,
+    /// Its share is the config's cap, and its rate the true one.
+    pub radio: Radio,
     /// What other traffic leaves.
     pub room: f64,
     /// What an operator has ordered, while that order lasts.

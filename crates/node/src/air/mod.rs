@@ -17,6 +17,7 @@ mod interfaces;
 mod last_resort;
 mod limit;
 mod paced;
+mod rate;
 mod shares;
 mod timers;
 mod turn;
@@ -30,3 +31,4 @@ pub(crate) use self::{
     shares::Class,
     turn::{Turn, Turns, Wait},
 };
+pub(crate) use self::rate::{Fate, TrueRate};

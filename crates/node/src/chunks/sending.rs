@@ -12,10 +12,10 @@ use driftnet_transfer::{
 
 use super::{ChunkTable, encode_cache::EncodeCache, stripes::Stripes, vouching::Vouching};
 use crate::{
-    air::{Class, Egress, Interface},
+    air::{Class, Egress, Fate, Interface, TrueRate},
     context::Context,
     output::{Event, Outputs},
-    wire::Message,
+    wire::{MAX_DATAGRAM, Mark, Message, RateWord},
 };
 
 /// There is one for each radio.
@@ -70,8 +70,9 @@ impl Transfer {
         let is_wary = cx.prover.is_wary(cx.now, interface.number);
         let (now, id, wall_clock_lead) = (cx.now, cx.id, cx.wall_clock_lead);
         let (spells, restraint) = (interface.spells(), interface.restraint());
-        let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
-        let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
+        let Interface { radio, ref neighbours, ref mut egress, ref mut rate, .. } = *interface;
+        let rate = spells.map(|_| rate);
+        let mut air = Sender { cx, egress, rate, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, stripes, radio: interface.number, now };
         call(
             &mut **strategy,
@@ -95,6 +96,7 @@ impl Transfer {
         if strategy.take_suspicion() {
             cx.prover.turn_wary(now);
         }
+        strategy.take_true_rate().into_iter().for_each(|rate| interface.rate.note_finding(rate));
         if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
             let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second);
             out.event(Event::SlowerThanRate { boat: provider, measured_bps, configured_bps });
@@ -176,6 +178,8 @@ impl transfer::Chunks for TableView<'_> {
 struct Sender<'a> {
     cx: &'a mut Context,
     egress: &'a mut Egress,
+    /// Only while there are spells.
+    rate: Option<&'a mut TrueRate>,
     out: &'a mut Outputs,
     table: &'a ChunkTable,
     cache: &'a mut EncodeCache,
@@ -188,6 +192,18 @@ impl Sender<'_> {
         let stream = self.table.streams.get(&id.chunk.stream).filter(|_| self.table.is_serving)?;
         let is_held = id.xor.with(id.chunk.number).all(|number| stream.state.have.contains(number));
         is_held.then(|| self.cache.get(self.cx.now, self.out, stream, id))?
+    }
+
+    /// Only a schedule's symbols go in spells.
+    fn fate(&mut self, id: SymbolId) -> Fate {
+        let rate = self.rate.as_mut().filter(|_| self.egress.has_control_slots() && !id.is_floor);
+        rate.map_or(Fate::Sent(None), |rate| rate.offer(self.cx.now, id.number, MAX_DATAGRAM))
+    }
+
+    fn send_mark(&mut self, mark: Option<Mark>) {
+        if let Some(mark) = mark {
+            self.egress.send(self.cx, Class::Control, None, &[Message::Rate(RateWord::Mark(mark))]);
+        }
     }
 }
 
@@ -206,9 +222,14 @@ impl Air for Sender<'_> {
         let voucher = self.vouching.voucher_before(self.cx.now, self.cache, to, id);
         if let Some(voucher) = &voucher {
             self.egress.send(self.cx, Class::Control, to, std::slice::from_ref(voucher));
+            self.rate.iter_mut().for_each(|rate| rate.break_chain());
         }
-        self.egress.send_symbol(self.cx, to, id.chunk, &symbol, id.is_floor);
-        self.sent.push(id.chunk);
+        if let Fate::Sent(mark) = self.fate(id) {
+            self.send_mark(mark.filter(|it| it.is_ahead));
+            self.egress.send_symbol(self.cx, to, id.chunk, &symbol, id.is_floor);
+            self.send_mark(mark.filter(|it| !it.is_ahead));
+            self.sent.push(id.chunk);
+        }
         1 + u32::from(voucher.is_some())
     }
 

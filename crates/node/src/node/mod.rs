@@ -15,6 +15,7 @@ mod records;
 mod saving;
 mod second;
 mod service;
+mod slow_radio;
 mod spare_models;
 mod spares;
 mod split;
@@ -465,6 +466,7 @@ impl Node {
         self.review_reports();
         self.announce_in_hand();
         self.report_split();
+        self.report_slow_radios();
         self.send_pause_receipts();
         self.log_sender.review(&self.cx, self.interfaces.homeward(), &mut self.out, &self.router);
     }

@@ -49,6 +49,7 @@ impl Node {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
                 let Self { cx, interfaces, out, table, .. } = self;
                 interfaces[place].egress.saw_symbol(now);
+                interfaces[place].rate.hear_symbol(now, from, symbol.number, len);
                 let of = table.handle_symbol(cx, interfaces, out, (place, from), *chunk, symbol);
                 let (xor, number, is_floor) = (symbol.xor, symbol.number, frame.is_floor);
                 let symbol = SymbolId { chunk: *chunk, xor, number, is_floor };
@@ -105,6 +106,7 @@ impl Node {
             Message::Summary(signed) => self.hear_summary(signed),
             Message::AirOrder(passed) => self.hear_air_order(place, passed),
             Message::InHand(default, others) => self.hear_in_hand(from, *default, others),
+            Message::Rate(word) => interfaces[place].hear_of_rate(cx, from, *word),
             Message::WantVouchers => self.transfers[place].vouching.asked(cx.now),
             Message::Voucher(voucher) => self.table.handle_voucher(cx.now, out, from, voucher),
             Message::Search(adverts) => self.with_each_track(|track, shared| {

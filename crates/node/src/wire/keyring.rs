@@ -105,7 +105,7 @@ fn key_for(message: &Message) -> Key {
         Transfer(_) | WantVouchers | Voucher(_) | Search(_) => Key::Newest,
         GradientAdvert(_) | Reports(_) | Taken { .. } | MissingList(_) | FloodedReport(_) => Key::Newest,
         Question(_) | Challenge(_) | Testimony(_) | Checkpoint(_) | RollCall(_) => Key::Newest,
-        OtherTraffic(_) | AirOrder(_) | Pause(_) => Key::Newest,
+        OtherTraffic(_) | Rate(_) | AirOrder(_) | Pause(_) => Key::Newest,
         Postscript(_) => Key::Newest,
         InHand(..) | Wary { .. } | WantLicences(_) | Proof(_) | Padding(_) | Retired => Key::Newest,
     }

@@ -11,7 +11,7 @@ use driftnet_release::{
 use driftnet_transfer::{Payload, Protocol, floor};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, FloodedReport, GradientAdvert, Proof, StreamId, TrafficWord};
+use super::{Batch, FloodedReport, GradientAdvert, Proof, RateWord, StreamId, TrafficWord};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -116,6 +116,8 @@ pub enum Message {
     InHand(Option<Version>, Vec<(TrackName, Version)>),
     /// The newest signed [`Postscript`](driftnet_release::Postscript) that I hold. It follows a checkpoint.
     Postscript(Bytes),
+    /// Helps a sender to find out how long its symbols hold the air.
+    Rate(RateWord),
 }
 
 impl<M: Protocol> From<M> for Message {
@@ -142,7 +144,7 @@ impl Message {
 
     /// Whether a [`Proof`] covers the message. A wary station heeds none of these without one.
     pub fn can_be_signed(&self) -> bool {
-        matches!(self, Self::Transfer(_)) || self.needs_a_proof()
+        matches!(self, Self::Transfer(_) | Self::Rate(_)) || self.needs_a_proof()
     }
 
     pub(crate) fn is_same_kind(&self, other: &Self) -> bool {

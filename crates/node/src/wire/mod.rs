@@ -4,6 +4,7 @@ mod frame;
 mod keyring;
 mod message;
 mod other_traffic;
+mod rate;
 mod reports;
 mod signature;
 
@@ -15,5 +16,6 @@ pub use message::{
     Digest, Message, PIECE_SIZE, PassedOrder, Piece, RecordTag, RollCall, RouteAdvert, stream_id,
 };
 pub use other_traffic::{Gates, Sighting, TrafficWord};
+pub use rate::{Mark, RateWord, Slowness};
 pub use reports::{Batch, Envelope, FloodedReport, GradientAdvert, Priority};
 pub use signature::Proof;

@@ -4,6 +4,7 @@
 mod clones;
 mod no_fallback;
 mod recalls;
+mod slow_radio;
 mod split;
 mod stranded;
 mod strangers;
@@ -11,11 +12,11 @@ mod strangers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, SplitReport, TrackName, Verified, Version};
+use driftnet_release::{BoatId, Public, SplitReport, TrackName, Verified, Version, role};
 
 pub(crate) use self::{clones::resolve_clone, no_fallback::no_fallback, stranded::check_not_cleared};
 use crate::{
-    context::{Conclusion, TrackFacts},
+    context::{Conclusion, Context, TrackFacts},
     findings::Alert,
     log::{AuditAction, Author},
     orders::has_twin,
@@ -47,6 +48,7 @@ pub(crate) struct FleetTroubles {
     stranger: Option<BoatId>,
     /// The last word of a station on another branch of the amendments, and when it came.
     split: Option<(Time, Verified<SplitReport>)>,
+    slow_radios: Option<slow_radio::SlowRadios>,
 }
 
 /// The other parts of shore that an alert can be about.
@@ -74,6 +76,7 @@ impl Troubles {
                 .then_some(Alert::TokensSuspended),
             fleet.unknown_boats(cx),
             fleet.split_alert(cx, now),
+            fleet.slow_radio_alert(now),
             hears_no_boat(track, now).then_some(Alert::HearsNoBoat),
             may_switch_fails(track).then_some(Alert::MaySwitchFails),
             cx.lacks_rollout_key().then_some(Alert::NoRolloutKey),
@@ -127,6 +130,14 @@ impl Troubles {
     /// Has every alert written again, as after a start.
     pub fn forget_alerted(&mut self) {
         self.alerted.clear();
+    }
+}
+
+/// The key with which shore, or an enrolled boat, signs its word.
+fn station_key(cx: &Context, station: BoatId) -> Option<Public<role::Boat>> {
+    match station.is_shore() {
+        true => Some(cx.node.station_key().public()),
+        false => Some(cx.credentials.roster.member(cx.trust(), station)?.key),
     }
 }
 

@@ -1,19 +1,16 @@
 //! Stations that follow another branch of the amendments. They may get no release, and shore may hear nothing from them.
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, SplitReport};
+use driftnet_release::SplitReport;
 
-use super::FleetTroubles;
+use super::{FleetTroubles, station_key};
 use crate::{context::Context, findings::Alert, timers::LATELY};
 
 impl FleetTroubles {
     /// Takes whatever has come as a report, and is none.
     pub fn note_split(&mut self, cx: &Context, bytes: &[u8]) {
         let trust = cx.trust();
-        let key_of = |station: BoatId| match station.is_shore() {
-            true => Some(cx.node.station_key().public()),
-            false => Some(cx.credentials.roster.member(trust, station)?.key),
-        };
+        let key_of = |station| station_key(cx, station);
         if let Some(report) = SplitReport::verify(bytes, key_of, trust).ok().filter(|it| it.is_current(trust))
         {
             self.split = Some((cx.now, report));

@@ -1,5 +1,6 @@
 //! The conditions that need the operator.
 
+use driftnet_base::RadioNumber;
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,8 @@ pub enum Alert {
     AirOrderLost,
     /// Shore has refused a rollback after its caller had gone. It ends when the operator next decides on that version.
     RollbackRefused { version: Version, why: String },
+    /// This radio of this station has about so much of the rate that its config states, and those of others may be as slow.
+    SlowRadio { name: String, radio: RadioNumber, percent: u8 },
 }
 
 impl Alert {

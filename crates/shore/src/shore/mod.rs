@@ -266,6 +266,7 @@ impl Shore {
         let Ok(report) = Report::verify(bytes, &cx.credentials.roster, cx.trust()) else {
             self.fleet_troubles.note_stranger(cx, bytes);
             self.fleet_troubles.note_split(cx, bytes);
+            self.fleet_troubles.note_slow_radio(cx, bytes);
             self.pause_receipts.hear(cx, bytes);
             self.historian.handle_piece(cx, self.tracks.boot(), bytes);
             return self.boat_logs.handle_piece(cx, bytes);

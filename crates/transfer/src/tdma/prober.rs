@@ -9,6 +9,7 @@ use super::{
     arrivals::Arrivals,
     long_latency::LongLatency,
     probe::{BATCH, BATCH_LISTENERS, NEAR_THE_NOMINAL, Probe},
+    slow_pace::SlowPace,
     timers,
     timing::Timing,
     topology::Topology,
@@ -30,6 +31,7 @@ pub(super) struct Prober {
     last_frame_time: Option<Duration>,
     pub cached: CachedEstimate,
     pub long_latency: LongLatency,
+    pub slow_pace: SlowPace,
     /// Until when this boat leaves the air to a neighbour's probe.
     quiet_until: Time,
     /// Until when it starts none of its own for that reason.
@@ -50,6 +52,7 @@ impl Prober {
             last_frame_time: None,
             cached: CachedEstimate::default(),
             long_latency: LongLatency::default(),
+            slow_pace: SlowPace::default(),
             quiet_until: Time::default(),
             waits_until: Time::default(),
             others_probe_until: Time::default(),
@@ -96,6 +99,7 @@ impl Prober {
         has_lone_relay: bool,
     ) -> Option<Timing> {
         let probe = self.probe.take_if(|probe| !probe.poll(cx))?;
+        probe.timed().into_iter().for_each(|frame_time| self.slow_pace.note_probe(cx, frame_time));
         let timing =
             probe.finish(cx, self.config, earlier, has_lone_relay).filter(|it| self.believes_pace(cx, it));
         if timing.is_none() {

@@ -146,6 +146,10 @@ impl Strategy for Unicast {
     fn take_slow_link(&mut self) -> Option<SlowLink> {
         self.downloads.shortfall.untold.take()
     }
+
+    fn take_true_rate(&mut self) -> Option<u64> {
+        self.downloads.shortfall.lasting.take()
+    }
 }
 
 impl Unicast {

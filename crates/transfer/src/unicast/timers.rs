@@ -63,4 +63,6 @@ pub(super) const BEAT_DRIFT_INTERVAL: Duration = seconds(10);
 pub(super) const MIN_SLOW_LINK_SAMPLE: Duration = seconds(5);
 /// A count that has gone on for this long is begun again, since the boat may have been idle for most of it.
 pub(super) const MAX_SLOW_LINK_SAMPLE: Duration = seconds(60);
+/// Shore is told of links that have been slow for this long.
+pub(super) const LASTING_SLOW_LINK: Duration = seconds(45);
 pub(super) const SLOW_LINK_WARNING_INTERVAL: Duration = seconds(600);

@@ -163,7 +163,7 @@ impl<F> Channel<F> {
         self.antennas[from].backoff = None;
         match self.queues[from].pop_front().expect("only a station with a frame contends") {
             Cargo::Ours(frame) => {
-                let until = medium.now + medium.airtime(frame.length);
+                let until = medium.now + medium.airtime(from, frame.length);
                 self.put_on_air(medium, from, OnAir::Ours(frame), until);
                 self.count_against_the_cap(medium, from, until);
             }

@@ -38,14 +38,15 @@ pub(super) fn window_after(tries: u8, window: u64) -> u64 {
 
 impl<F> Channel<F> {
     pub(super) fn begin_try(&mut self, medium: &mut Medium, from: Station, mut hop: Box<Hop>) {
-        let (now, until) = (medium.now, medium.now + medium.other_airtime());
+        let (now, until) = (medium.now, medium.now + medium.other_airtime(from));
+        let acknowledgement = medium.acknowledgement_airtime(hop.to);
         medium.with_others(|others, medium| {
             others.begin_try(now, from, &mut hop);
             others.occupy(medium, from, hop.to, until);
         });
         self.exchanges[from].trying = Some(hop);
         self.put_on_air(medium, from, OnAir::Try, until);
-        let timeout = until + GAP + medium.acknowledgement_airtime();
+        let timeout = until + GAP + acknowledgement;
         medium.sensers[from].iter().for_each(|&station| self.antennas[station].sense(now, timeout));
         self.timers.push(Reverse((timeout, Change::Timeout, from)));
     }
@@ -60,14 +61,14 @@ impl<F> Channel<F> {
         // A radio so fast that a whole try fits in the gap can still answer only one at a time.
         if self.exchanges[to].owes.is_none() && self.on_air[to].is_none() {
             self.exchanges[to].owes = Some(from);
-            self.antennas[to].pause(medium.now, medium.now + GAP + medium.acknowledgement_airtime());
+            self.antennas[to].pause(medium.now, medium.now + GAP + medium.acknowledgement_airtime(to));
             self.timers.push(Reverse((medium.now + GAP, Change::Acknowledge, to)));
         }
     }
 
     pub(super) fn acknowledge(&mut self, medium: &mut Medium, from: Station) {
         let to = self.exchanges[from].owes.take().expect("only a station that owes one acknowledges");
-        let until = medium.now + medium.acknowledgement_airtime();
+        let until = medium.now + medium.acknowledgement_airtime(from);
         medium.with_others(|others, medium| others.occupy(medium, from, to, until));
         self.put_on_air(medium, from, OnAir::Acknowledgement { to }, until);
     }

@@ -95,7 +95,7 @@ impl Routes {
 
     fn footprint(&self, medium: &Medium, boat: Station) -> Footprint {
         let (frame, acknowledgement) =
-            (medium.other_airtime() as f64, medium.acknowledgement_airtime() as f64);
+            (medium.other_airtime(boat) as f64, medium.acknowledgement_airtime(boat) as f64);
         let one_way = |from, to, part: f64| {
             let (back_from, back_to) =
                 if medium.settings.kind == RadioKind::Links { (from, to) } else { (to, from) };

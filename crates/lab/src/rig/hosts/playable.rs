@@ -40,7 +40,7 @@ fn is_done_at_hub(action: &Action, chart: &Chart) -> bool {
     match action {
         Action::Publish(_) | Action::Stage { .. } | Action::Rollout { .. } => true,
         Action::Cut { .. } | Action::Heal { .. } | Action::Move { .. } | Action::Radio { .. } => true,
-        Action::RadioOff { .. } | Action::RadioOn { .. } => true,
+        Action::Rate { .. } | Action::RadioOff { .. } | Action::RadioOn { .. } => true,
         Action::Rollback { via, .. } => via.as_ref().is_none_or(are_shores),
         Action::Kill { boats }
         | Action::PowerCut { boats }

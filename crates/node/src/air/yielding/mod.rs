@@ -135,6 +135,15 @@ impl Yielding {
         self.radio.kind == RadioKind::Links || self.stated == OtherTraffic::Absent
     }
 
+    /// Takes the radio at its true rate. Returns whether that has changed.
+    pub(super) fn set_radio(&mut self, radio: Radio) -> bool {
+        let has_changed = std::mem::replace(&mut self.radio, radio) != radio;
+        if has_changed {
+            self.review_at = Time::default();
+        }
+        has_changed
+    }
+
     /// Driftnet's last frame was `heard_at` that time.
     pub(super) fn handle_counters(
         &mut self,
@@ -274,6 +283,7 @@ impl Yielding {
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
         let spells = long
             .unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest()));
+        let spells = if spells.are_gated { spells } else { Spells { period: spells.period.mul_f64((spells.symbol.as_secs_f64() * 1e3 / driftnet_base::knob("DN_FROM", 12.5)).max(1.0).powf(driftnet_base::knob("DN_POW", 0.0))), ..spells } }; //DBG
         self.spells = Some(spells);
         self.status = YieldStatus {
             own_load,

@@ -1,0 +1,139 @@
+//! Thirty boats, five hops deep, share their channel with vessel control, and their radios are not as quick as they are told.
+
+use driftnet_lab::{history::Happening, scenario::Scenario, sim};
+use driftnet_shore::{Alert, AuditAction};
+
+use crate::{
+    common,
+    simulated::{Run, event},
+};
+
+const EVEN: &str = "other_traffic = { share = 0.05, pattern = 'even' }";
+const GATED: &str = "other_traffic = { share = 0.05, pattern = 'even', gate = 'every-hop' }";
+
+/// Delivers 5 MB, with these further events. The run must keep every promise, and settle.
+fn deliver(radio: &str, events: &[String]) -> Run {
+    let boats = Vec::from_iter((0..30).map(|at| [0.4 * (1 + at / 3) as f64, 0.25 * (at % 3) as f64]));
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '5MB'");
+    let text = format!(
+        "warm_up = '90s'\nlimit = '60m'\n[fleet]\npositions = ''\nmodel = '6MB'\n[radio]\n{radio}\n{publish}{}",
+        events.concat()
+    );
+    let outcome = sim::run(&Scenario::parse(&text, common::chart(&boats)).unwrap(), Default::default()).unwrap();
+    assert!(outcome.report.passed() && outcome.report.settled_s.is_some(), "{:#?}", outcome.report);
+    Run { report: outcome.report, history: outcome.history }
+}
+
+fn at_rate(rate: &str, told: &str, traffic: &str) -> Run {
+    deliver(&format!("rate = '{rate}'\nnominal_rate = '{told}'\n{traffic}"), &[])
+}
+
+fn change(second: u32, times: f64, boats: &str) -> String {
+    event(&format!("at = '{second}s'"), "rate", &format!("times = {times:?}\nboats = {boats}"))
+}
+
+fn seconds(run: &Run) -> f64 {
+    run.report.releases[0].last_s.unwrap()
+}
+
+/// The points of loss that the delivery added, over its whole length.
+fn added_loss(run: &Run) -> f64 {
+    let figures = run.report.other_traffic.as_ref().unwrap();
+    100.0 * (figures.lost - figures.lost_alone)
+}
+
+fn wait(run: &Run) -> f64 {
+    run.report.other_traffic.as_ref().unwrap().delay_s
+}
+
+/// The percents of the stated rate in the alerts that shore raised.
+fn alerts(run: &Run) -> Vec<u8> {
+    let percent = |event: &Happening| match event {
+        Happening::Audit { action: AuditAction::Alerted(Alert::SlowRadio { percent, .. }), .. } => Some(*percent),
+        _ => None,
+    };
+    run.history.iter().filter_map(|line| percent(&line.event)).collect()
+}
+
+#[test]
+fn a_slow_radio_costs_control_no_more_and_is_about_as_quick_as_with_a_true_config() {
+    for rate in ["1Mbps", "1400kbps"] {
+        let [told, untold] = [rate, "2Mbps"].map(|told| at_rate(rate, told, EVEN));
+        assert!(added_loss(&untold) < 3.0 && wait(&untold) < 0.08, "{:#?}", untold.report);
+        assert!(seconds(&untold) < 1.3 * seconds(&told), "{} for {}", seconds(&untold), seconds(&told));
+    }
+}
+
+#[test]
+fn nor_does_a_radio_at_a_quarter_of_its_rate() {
+    let run = at_rate("500kbps", "2Mbps", EVEN);
+    assert!(added_loss(&run) < 3.0 && matches!(alerts(&run)[..], [20..=30]), "{:#?}", run.report);
+}
+
+#[test]
+fn nor_one_beside_relayed_messages_whose_spells_hold_one_symbol() {
+    let run = at_rate("1Mbps", "2Mbps", &EVEN.replace("even", "relayed"));
+    assert!(added_loss(&run) < 3.0 && wait(&run) < 0.08, "{:#?}", run.report);
+}
+
+#[test]
+fn nor_one_among_gates() {
+    let run = at_rate("1Mbps", "2Mbps", GATED);
+    assert!(added_loss(&run) < 2.0 && wait(&run) < 0.25, "{:#?}", run.report);
+}
+
+#[test]
+fn nor_one_under_a_cap() {
+    let run = at_rate("1Mbps", "2Mbps", &format!("share = 0.5\n{EVEN}"));
+    assert!(added_loss(&run) < 3.0 && run.report.air.busiest_share.unwrap() <= 0.5, "{:#?}", run.report);
+}
+
+#[test]
+fn spells_follow_a_radio_that_falls_back_in_mid_delivery_and_recovers() {
+    let fall = change(40, 0.5, "['shore', 'all']");
+    let [slow, mended] = [vec![fall.clone()], vec![fall, change(100, 1.0, "['shore', 'all']")]]
+        .map(|events| deliver(EVEN, &events));
+    assert!(added_loss(&slow) < 3.0 && added_loss(&mended) < 3.0, "{:#?} {:#?}", slow.report, mended.report);
+    assert!(seconds(&mended) < 0.85 * seconds(&slow), "{} for {}", seconds(&mended), seconds(&slow));
+}
+
+#[test]
+fn boats_whose_radios_alone_have_fallen_back_find_that_out() {
+    let run = deliver(EVEN, &[change(0, 0.5, "'random:50%'")]);
+    assert!(added_loss(&run) < 3.0 && matches!(alerts(&run)[..], [40..=60]), "{:#?}", run.report);
+}
+
+#[test]
+fn a_right_rate_is_never_taken_for_a_slow_one() {
+    let deferring = format!("propagation = 'physical'\nsense = 1.6\n{EVEN}");
+    let airs = [deferring, format!("jitter = '40ms'\n{EVEN}"), EVEN.replace("0.05", "0.2"), "sense = 2.0".into()];
+    for air in airs {
+        assert_eq!(alerts(&deliver(&air, &[])), [], "{air}");
+    }
+}
+
+#[test]
+fn a_silent_channel_far_under_its_rate_raises_an_alert() {
+    let percents = ["2Mbps", "1400kbps", "1Mbps", "300kbps"].map(|rate| alerts(&at_rate(rate, "2Mbps", "")));
+    assert!(matches!(percents.each_ref().map(Vec::as_slice), [[], [], [45..=55], [..=30]]), "{percents:?}");
+}
+
+#[test]
+fn and_so_do_such_links() {
+    let raised = ["2Mbps", "100kbps"].map(|rate| alerts(&at_rate(rate, "2Mbps", "kind = 'links'")).is_empty());
+    assert_eq!(raised, [true, false]);
+}
+
+#[test]
+fn a_boat_that_lies_about_its_neighbours_rates_neither_stops_a_delivery_nor_drowns_control() {
+    let lie = |level: u8, names: &str| {
+        let scheme = format!("{{ scheme = {{ names = '{names}', lies = {{ rate = {level} }} }} }}");
+        [event("at = '0s'", "hostile", &format!("boats = ['boat2', 'boat14']\ntactic = {scheme}"))]
+    };
+    let honest = seconds(&deliver(EVEN, &[]));
+    for names in ["own", "aliases"] {
+        let slowed = seconds(&deliver(EVEN, &lie(9, names))) / honest;
+        let hastened = deliver(&format!("rate = '1Mbps'\nnominal_rate = '2Mbps'\n{EVEN}"), &lie(1, names));
+        assert!(slowed < 3.0 && added_loss(&hastened) < 3.0, "{names}: {slowed} {:#?}", hastened.report);
+    }
+}

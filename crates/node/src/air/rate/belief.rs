@@ -1,0 +1,128 @@
+//! What a station takes its own radio's slowness to be, and how its listeners' words change that.
+//!
+//! ```text
+//!             two listeners object
+//!  settled ──────────────────────────▶ on trial: sends as if the slowest figure so far were true
+//!     ▲                                    │
+//!     └────────────────────────────────────┘
+//!       listeners agree, and none objects for a while
+//! ```
+//!
+//! A station that has not been timed begins on trial, as if its radio were twice as slow as its neighbours'. A slower figure
+//! thus protects other traffic at once, and a quicker one counts only after honest listeners have had time to object.
+
+use std::{cmp::Ordering, time::Duration};
+
+use driftnet_base::{BoatId, Time, seconds};
+
+use crate::wire::Slowness;
+
+/// A figure lapses after this long with no symbol to bear it out.
+const LIFETIME: Duration = seconds(600);
+/// A trial lasts for at least this many marks, in which listeners are asked several times.
+const TRIAL_MARKS: u8 = 24;
+/// One listener's word waits this long for another's.
+const WORD_LIFETIME: Duration = seconds(2);
+/// With more neighbours than this, one listener's word changes nothing.
+const TOO_FEW_TO_VOTE: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Belief {
+    pub settled: Slowness,
+    lapses_at: Time,
+    /// Whether listeners have borne that figure out. If not, it is the stated one or a neighbour's.
+    is_timed: bool,
+    trial: Option<Trial>,
+    /// The last lone word that the radio is quicker than claimed, and the last that it is slower.
+    words: [Option<Word>; 2],
+}
+
+struct Trial {
+    claim: Slowness,
+    slowest: Slowness,
+    marks_left: u8,
+    has_assent: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Word {
+    from: BoatId,
+    slowness: Slowness,
+    until: Time,
+}
+
+impl Belief {
+    /// Call for each symbol. Returns the share of its spells' symbols that this station may send.
+    pub fn use_for_a_symbol(&mut self, now: Time) -> f64 {
+        self.lapses_at = now + LIFETIME;
+        if !self.is_timed && self.trial.is_none() {
+            self.try_out(self.settled, self.settled.doubled());
+        }
+        self.trial.as_ref().map_or(1.0, |trial| self.settled.factor() / trial.slowest.factor())
+    }
+
+    /// Whether listeners should be given much to time.
+    pub fn is_in_doubt(&self, now: Time) -> bool {
+        self.trial.is_some() || self.words.iter().flatten().any(|word| now < word.until)
+    }
+
+    /// The figure that listeners have borne out, unless it is being tried again.
+    pub fn timed(&self) -> Option<Slowness> {
+        Some(self.settled).filter(|&it| self.is_timed && self.claim() >= it)
+    }
+
+    pub fn claim(&self) -> Slowness {
+        self.trial.as_ref().map_or(self.settled, |trial| trial.claim)
+    }
+
+    /// Call for each mark. Returns whether the claim is still on trial.
+    pub fn count_a_mark(&mut self) -> bool {
+        self.trial.iter_mut().for_each(|trial| trial.marks_left = trial.marks_left.saturating_sub(1));
+        if let Some(trial) = self.trial.take_if(|trial| trial.marks_left == 0 && trial.has_assent) {
+            if self.settled != trial.claim { eprintln!("DBG settle {} -> {}", self.settled.0, trial.claim.0); } //DBG
+            (self.settled, self.is_timed) = (trial.claim, true);
+        }
+        self.trial.is_some()
+    }
+
+    /// A listener has timed this station, which has so many `neighbours`.
+    pub fn hear(&mut self, now: Time, from: BoatId, slowness: Slowness, neighbours: usize) {
+        let (claim, slowness) = (self.claim(), slowness.min(Slowness::MOST));
+        let side = match slowness.cmp(&claim) {
+            Ordering::Equal => return self.trial.iter_mut().for_each(|trial| trial.has_assent = true),
+            order => usize::from(order == Ordering::Greater),
+        };
+        let earlier = self.words[side].replace(Word { from, slowness, until: now + WORD_LIFETIME });
+        let second = earlier.filter(|word| word.from != from && now < word.until).map(|word| word.slowness);
+        if let Some(second) = second.or((neighbours <= TOO_FEW_TO_VOTE).then_some(slowness)) {
+            let milder = if slowness > claim { slowness.min(second) } else { slowness.max(second) };
+            self.try_out(milder, milder);
+        }
+    }
+
+    /// This station has found a neighbour's radio to be so slow. Radios tend to fall back together.
+    pub fn learn_from_a_neighbour(&mut self, now: Time, slowness: Slowness) {
+        if !self.is_timed {
+            (self.settled, self.lapses_at, self.trial) = (slowness, now + LIFETIME, None);
+        } else if slowness > self.claim() {
+            self.try_out(self.claim(), slowness);
+        }
+    }
+
+    /// A neighbour's symbols are as slow as this station takes its own to be.
+    pub fn keep(&mut self, now: Time) {
+        self.lapses_at = now + LIFETIME;
+    }
+
+    pub fn review(&mut self, now: Time) {
+        if now >= self.lapses_at {
+            *self = Self::default();
+        }
+    }
+
+    fn try_out(&mut self, claim: Slowness, feared: Slowness) {
+        let slowest = self.trial.as_ref().map_or(self.settled, |trial| trial.slowest).max(feared);
+        self.trial = Some(Trial { claim, slowest, marks_left: TRIAL_MARKS, has_assent: false });
+        self.words = [None; 2];
+    }
+}

@@ -1,0 +1,206 @@
+//! A listener's timing of one sender.
+//!
+//! A symbol that was queued behind another frame arrives its own airtime after that one, plus any wait for other senders,
+//! plus the difference of two latencies. The latencies average out, however late this host reads its socket. A mark that
+//! was queued behind a symbol shows the wait alone, which tells a slow radio from two senders that defer to each other.
+
+use std::time::Duration;
+
+use driftnet_base::{Recent, Time, millis, seconds};
+
+use super::slowness::TOLERANCE;
+use crate::wire::{Mark, Slowness};
+
+const ARRIVALS_KEPT: usize = 96;
+const MARKS_KEPT: usize = 8;
+/// About three turns' worth, which give the time to a few percent under 10 ms of jitter.
+const GAPS_KEPT: usize = 768;
+/// Frames overtake each other, so a mark is read only after this long.
+const REORDERING: Duration = millis(25);
+/// An arrival this long before a mark is from an earlier turn.
+const STALE: Duration = seconds(4);
+/// The fewest gaps that are judged. Twice as many are judged too, and so on, so a large change shows soon and a small one late.
+const FEWEST: usize = 12;
+/// A claim that the radio is slow needs this many gaps and waits before it is agreed to.
+const GAPS_FOR_ASSENT: usize = 40;
+const WAITS_FOR_ASSENT: usize = 8;
+/// The standard errors by which gaps must differ from the stated rate, from any other settled claim, and from one on trial.
+const AGAINST_THE_STATED: f64 = 4.0;
+const AGAINST_A_CLAIM: f64 = 3.0;
+const AGAINST_A_TRIAL: f64 = 1.0;
+/// The same for agreeing that a radio is slower than stated, and for the waits to count.
+const FOR_ASSENT: f64 = 2.0;
+const FOR_WAITS: f64 = 1.0;
+/// Waits of up to this share of a symbol show no other sender.
+const SMALL_WAIT: f64 = 0.05;
+/// A settled claim stands until the step below suits with this much to spare, so that senders near the boundary stay alike.
+const HYSTERESIS: f64 = 1.04;
+/// Other traffic that takes all of the air would come between two symbols for this share of their time.
+const WAIT_FOR_LOAD: f64 = 0.5;
+
+#[derive(Default)]
+pub(super) struct Stopwatch {
+    arrivals: Recent<(u16, Time), ARRIVALS_KEPT>,
+    /// The stated airtime of the last symbol.
+    symbol: Duration,
+    /// Each with its arrival, and its airtime by its own claim.
+    unread: Recent<(Mark, Time, Duration), MARKS_KEPT>,
+    gaps: Recent<Gap, GAPS_KEPT>,
+    claim: Slowness,
+}
+
+/// The time from one arrival to another, over so many symbols that were sent back to back, in stated times of a symbol. Over
+/// none, it is a mark's wait.
+#[derive(Clone, Copy)]
+struct Gap {
+    symbols: u8,
+    time: f32,
+}
+
+/// The sums from which the time of a symbol is fitted by least squares.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    gaps: usize,
+    symbols_squared: f64,
+    products: f64,
+    times_squared: f64,
+    waits: usize,
+    waited: f64,
+}
+
+/// How many times as long as stated a symbol takes.
+#[derive(Clone, Copy, Debug)]
+struct Estimate {
+    factor: f64,
+    error: f64,
+    /// The same two without the time of another sender that this one defers to, if there seems to be one.
+    less_a_rival: Option<(f64, f64)>,
+    /// Whether the radio is slower than stated, whatever the sender has waited for.
+    is_surely_slow: bool,
+}
+
+impl Stopwatch {
+    pub fn hear_symbol(&mut self, now: Time, number: u16, stated: Duration) {
+        self.arrivals.push((number, now));
+        self.symbol = stated;
+        while let Some((mark, at, airtime)) = self.unread.take(|&(_, at, _)| now - at >= REORDERING) {
+            self.read(mark, at, airtime);
+        }
+    }
+
+    pub fn hear_mark(&mut self, now: Time, mark: Mark, airtime: Duration) {
+        // The older gaps may be from before the change that the sender has found.
+        if std::mem::replace(&mut self.claim, mark.claim) != mark.claim {
+            self.gaps.keep_newest(FEWEST);
+        }
+        self.unread.push((mark, now, airtime));
+    }
+
+    fn read(&mut self, mark: Mark, marked_at: Time, airtime: Duration) {
+        let symbol = self.symbol.as_micros() as f32;
+        let between = |from: Time, to: Time| (to.0 as f64 - from.0 as f64) as f32 / symbol;
+        let mut heard = [None; u64::BITS as usize];
+        for &(number, at) in self.arrivals.iter().rev().filter(|&&(_, at)| marked_at - at < STALE) {
+            heard.get_mut(usize::from(mark.number.wrapping_sub(number))).into_iter().for_each(|it| *it = Some(at));
+        }
+        let links: Vec<_> = (0..u64::BITS as u8).rev().collect();
+        for chain in links.chunk_by(|_, &later| mark.chained >> later & 1 == 1) {
+            let mut heard = chain.iter().filter_map(|&back| Some((back, heard[usize::from(back)]?)));
+            if let Some(((first, began), (last, ended))) = heard.next().zip(heard.next_back()) {
+                self.gaps.push(Gap { symbols: first - last, time: between(began, ended) });
+            }
+        }
+        match heard[0] {
+            Some(at) if mark.is_ahead => self.gaps.push(Gap { symbols: 1, time: between(marked_at, at) }),
+            Some(at) => self.gaps.push(Gap { symbols: 0, time: between(at + airtime, marked_at) }),
+            None => {}
+        }
+    }
+
+    /// The slowness that was timed, if the sender's claim is surely wrong. Other traffic takes this `load` of the air.
+    pub fn objection(&self, load: f64) -> Option<Slowness> {
+        let errors = if self.claim == Slowness::NONE { AGAINST_THE_STATED } else { AGAINST_A_CLAIM };
+        self.estimates(load).into_iter().find_map(|(_, it)| it.against(self.claim, errors, HYSTERESIS))
+    }
+
+    /// The slowness that was timed, once there are enough gaps to judge a claim that is on trial. One that is no slower than
+    /// this station `expects` needs few.
+    pub fn verdict(&self, load: f64, expects: Slowness) -> Option<Slowness> {
+        if let Some(objection) = self.objection(load) {
+            return Some(objection);
+        }
+        let (sums, estimate) = self.estimates(load).pop()?;
+        if self.claim <= expects {
+            // Gaps that are probably too long may yet show that for sure.
+            return (estimate.least(FOR_ASSENT) < self.claim.factor() * TOLERANCE).then_some(self.claim);
+        }
+        let assent = estimate.is_surely_slow.then_some(self.claim);
+        let verdict = estimate.against(self.claim, AGAINST_A_TRIAL, 1.0).or(assent);
+        verdict.filter(|_| sums.gaps >= GAPS_FOR_ASSENT && sums.waits >= WAITS_FOR_ASSENT)
+    }
+
+    /// From the newest few gaps, from twice as many, and so on, and last from all.
+    fn estimates(&self, load: f64) -> Vec<(Sums, Estimate)> {
+        let (mut sums, mut windows) = (Sums::default(), Vec::new());
+        for &gap in self.gaps.iter() {
+            sums.add(gap);
+            if gap.symbols > 0 && sums.gaps == FEWEST << windows.len() {
+                windows.push(sums);
+            }
+        }
+        windows.extend((sums.gaps >= FEWEST).then_some(sums));
+        // A few gaps may be close together by chance.
+        windows.into_iter().map(|it| (it, it.estimate(it.variance().max(sums.variance()), load))).collect()
+    }
+}
+
+impl Sums {
+    fn add(&mut self, gap: Gap) {
+        let (symbols, time) = (f64::from(gap.symbols), f64::from(gap.time));
+        if gap.symbols == 0 {
+            return (self.waits, self.waited) = (self.waits + 1, self.waited + time);
+        }
+        self.gaps += 1;
+        self.symbols_squared += symbols * symbols;
+        self.products += symbols * time;
+        self.times_squared += time * time;
+    }
+
+    fn variance(&self) -> f64 {
+        (self.times_squared - self.products.powi(2) / self.symbols_squared).max(0.0) / (self.gaps - 1) as f64
+    }
+
+    fn estimate(&self, variance: f64, load: f64) -> Estimate {
+        let (gap, error) = (self.products / self.symbols_squared, (variance / self.symbols_squared).sqrt());
+        let factor = gap / (1.0 + WAIT_FOR_LOAD * load);
+        let waits = self.waits.max(1) as f64;
+        let (wait, waits_error) = (self.waited / waits, (variance / waits).sqrt());
+        let (rival, both_errors) = ((wait - (gap - factor)).max(0.0), error.hypot(waits_error));
+        let has_rival = rival > FOR_WAITS * waits_error + SMALL_WAIT * factor;
+        Estimate {
+            factor,
+            error,
+            less_a_rival: has_rival.then_some((factor - rival, both_errors)),
+            is_surely_slow: !has_rival && factor - rival - FOR_ASSENT * both_errors > 1.0,
+        }
+    }
+}
+
+impl Estimate {
+    fn least(self, errors: f64) -> f64 {
+        let (factor, error) = self.less_a_rival.unwrap_or((self.factor, self.error));
+        factor - errors * error
+    }
+
+    /// The slowness that suits, if the claim is out by so many standard errors.
+    fn against(self, claim: Slowness, errors: f64, spare: f64) -> Option<Slowness> {
+        if self.least(errors) > claim.factor() * TOLERANCE {
+            return Some(Slowness::suiting(self.least(0.0)));
+        }
+        // A mark may wait longer than a symbol does, so waits are no reason to go quicker.
+        let most = self.factor + errors * self.error;
+        claim.a_step_less().filter(|less| most * spare < less.factor() * TOLERANCE)?;
+        let may_be_as_stated = self.factor - self.error < TOLERANCE;
+        Some(if may_be_as_stated { Slowness::NONE } else { Slowness::suiting(self.factor) })
+    }
+}
