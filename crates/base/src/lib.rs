@@ -39,7 +39,3 @@ pub use time::{Time, backoff, millis, seconds};
 pub use token_bucket::TokenBucket;
 pub use trickle::Trickle;
 pub use xor::XorSet;
-pub fn knob(name: &str, default: f64) -> f64 { //DBG
-    thread_local!(static K: Vec<(String, f64)> = std::env::vars().filter(|it| it.0.starts_with("DN_")).map(|(k, v)| (k, v.parse().unwrap())).collect()); //DBG
-    K.with(|k| k.iter().find(|it| it.0 == name).map_or(default, |it| it.1)) //DBG
-} //DBG

@@ -60,7 +60,7 @@ pub trait Strategy: Send {
     }
 
     /// The bits a second that the radio has been found to carry, if that has long been far under its configured rate.
-    fn take_true_rate(&mut self) -> Option<u64> {
+    fn take_slow_rate(&mut self) -> Option<u64> {
         None
     }
 
@@ -141,9 +141,10 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// The radio, with the current [limit](Air::limit) as its share.
+    /// The radio, with the current [limit](Air::limit) as its share, at its [true rate](Air::true_rate).
     pub fn limited(&self) -> Radio {
-        Radio { share: self.air.limit().min(self.radio.share), ..self.radio }
+        let bits_per_second = self.air.true_rate().unwrap_or(self.radio.bits_per_second);
+        Radio { share: self.air.limit().min(self.radio.share), bits_per_second, ..self.radio }
     }
 
     /// How many times longer the station's first radio takes over a frame than this one, and at least 1. Chunks may have to
@@ -211,6 +212,11 @@ pub trait Air {
     /// The share of the radio's time that deliveries may take just now: the least of the cap, the room that is left for
     /// other traffic, and any operator's order.
     fn limit(&self) -> f64;
+
+    /// The radio's bits a second, if the node has found it to be slower than stated.
+    fn true_rate(&self) -> Option<u64> {
+        None
+    }
 
     /// A moment in the next control slot that is open to all, or now if there is none.
     fn next_slot(&mut self) -> Time;

@@ -244,7 +244,9 @@ pub(super) fn trouble(alert: &Alert) -> String {
             "shore's last order about deliveries may have been replaced by one that its log lacks".into()
         }
         Alert::SlowRadio { name, radio, percent } => {
-            format!("radio {radio} of {name} has about {percent}% of its stated rate, and others may be as slow")
+            format!(
+                "radio {radio} of {name} has about {percent}% of its stated rate, and others may be as slow"
+            )
         }
         Alert::HearsNoBoat => "shore has heard no boat for 15 minutes, so it can judge no version".into(),
         Alert::UnrecordedRollback(version) => {

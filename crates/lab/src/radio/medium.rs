@@ -183,7 +183,9 @@ impl Medium {
             Change::Sail(stations, by, over) => self.sea.sail(self.now, &stations, by, over),
             Change::Put(points) => self.sea.put(points),
             Change::SetLoss(stations, loss) => return self.change_loss(&stations, loss),
-            Change::SetSpeed(stations, times) => return stations.iter().for_each(|&it| self.speeds[it] = times),
+            Change::SetSpeed(stations, times) => {
+                return stations.iter().for_each(|&it| self.speeds[it] = times);
+            }
             Change::SetCounting(counting) => return self.meter.counting = counting,
             Change::StopCounting(stations) => return self.leave_out(&stations),
         }

@@ -111,6 +111,10 @@ impl Scenario {
                 ensure!((-1.0..=1.0).contains(by), "by must be from -1 to 1, since scores are from 0 to 1");
                 boats.iter().try_for_each(|boats| self.check_boats(boats, earlier))
             }
+            Action::Rate { boats, times, .. } => {
+                ensure!((0.001..=1000.0).contains(times), "times must be from 0.001 to 1000");
+                boats.iter().try_for_each(|boats| self.check_boats(boats, earlier))
+            }
             Action::Overreach { version } => self.check_version(*version),
             Action::Waive { version, boats, .. } => {
                 self.check_version(*version)?;

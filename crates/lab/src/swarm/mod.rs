@@ -209,7 +209,8 @@ impl Draw {
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
-        let at_a_wrong_rate = |part, in_four| WRONG_RATES.contains(&seed) && dice(seed, part, 4).random_ratio(in_four, 4);
+        let at_a_wrong_rate =
+            |part, in_four| WRONG_RATES.contains(&seed) && dice(seed, part, 4).random_ratio(in_four, 4);
         if SHARED_AIR.contains(&seed)
             || at_a_wrong_rate("swarm's other traffic", 3)
             || seed >= MIXED_IN_TRAFFIC && mixes_in("swarm's other traffic", 4)
@@ -218,7 +219,10 @@ impl Draw {
         {
             scenario += &other_traffic::draw(&mut dice(seed, "swarm's other traffic", 0));
         }
-        if GATES.contains(&seed) || scenario.contains("other_traffic") && (joins("swarm's gates", 2) || at_a_wrong_rate("swarm's gates", 1)) {
+        if GATES.contains(&seed)
+            || scenario.contains("other_traffic")
+                && (joins("swarm's gates", 2) || at_a_wrong_rate("swarm's gates", 1))
+        {
             scenario = gates::add(&scenario, dice(seed, "swarm's gates", 0));
         }
         if WRONG_RATES.contains(&seed) {

@@ -14,9 +14,10 @@ pub fn add(scenario: &str, mut dice: Dice) -> String {
     let change = || {
         (std::mem::take(&mut is_first) || dice.random_ratio(1, ONE_IN)).then(|| {
             let times = pick(&mut dice, &[0.25, 0.5, 0.5, 0.7, 1.0, 2.0]);
-            let boats = pick(&mut dice, &["['shores', 'all']", "['shores', 'all']", "'shore'", "'random:30%'"]);
+            let boats =
+                pick(&mut dice, &["['shores', 'all']", "['shores', 'all']", "'shore'", "'random:30%'"]);
             event(&format!("'rate', times = {times:?}, boats = {boats}"))
         })
     };
-    before_the_calm(scenario, change, &event("'rate', times = 1.0"))
+    before_the_calm(scenario, change, &event("'rate', times = 1.0, boats = ['shores', 'all']"))
 }

@@ -19,7 +19,8 @@ fn deliver(radio: &str, events: &[String]) -> Run {
         "warm_up = '90s'\nlimit = '60m'\n[fleet]\npositions = ''\nmodel = '6MB'\n[radio]\n{radio}\n{publish}{}",
         events.concat()
     );
-    let outcome = sim::run(&Scenario::parse(&text, common::chart(&boats)).unwrap(), Default::default()).unwrap();
+    let outcome =
+        sim::run(&Scenario::parse(&text, common::chart(&boats)).unwrap(), Default::default()).unwrap();
     assert!(outcome.report.passed() && outcome.report.settled_s.is_some(), "{:#?}", outcome.report);
     Run { report: outcome.report, history: outcome.history }
 }
@@ -49,7 +50,9 @@ fn wait(run: &Run) -> f64 {
 /// The percents of the stated rate in the alerts that shore raised.
 fn alerts(run: &Run) -> Vec<u8> {
     let percent = |event: &Happening| match event {
-        Happening::Audit { action: AuditAction::Alerted(Alert::SlowRadio { percent, .. }), .. } => Some(*percent),
+        Happening::Audit { action: AuditAction::Alerted(Alert::SlowRadio { percent, .. }), .. } => {
+            Some(*percent)
+        }
         _ => None,
     };
     run.history.iter().filter_map(|line| percent(&line.event)).collect()
@@ -106,7 +109,8 @@ fn boats_whose_radios_alone_have_fallen_back_find_that_out() {
 #[test]
 fn a_right_rate_is_never_taken_for_a_slow_one() {
     let deferring = format!("propagation = 'physical'\nsense = 1.6\n{EVEN}");
-    let airs = [deferring, format!("jitter = '40ms'\n{EVEN}"), EVEN.replace("0.05", "0.2"), "sense = 2.0".into()];
+    let airs =
+        [deferring, format!("jitter = '40ms'\n{EVEN}"), EVEN.replace("0.05", "0.2"), "sense = 2.0".into()];
     for air in airs {
         assert_eq!(alerts(&deliver(&air, &[])), [], "{air}");
     }
@@ -120,7 +124,8 @@ fn a_silent_channel_far_under_its_rate_raises_an_alert() {
 
 #[test]
 fn and_so_do_such_links() {
-    let raised = ["2Mbps", "100kbps"].map(|rate| alerts(&at_rate(rate, "2Mbps", "kind = 'links'")).is_empty());
+    let raised =
+        ["2Mbps", "100kbps"].map(|rate| alerts(&at_rate(rate, "2Mbps", "kind = 'links'")).is_empty());
     assert_eq!(raised, [true, false]);
 }
 

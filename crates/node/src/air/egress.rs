@@ -215,7 +215,7 @@ impl Egress {
 
     /// Has frames priced, and an order's spells sized, by the rate that the radio truly has.
     pub(super) fn set_rate(&mut self, bits_per_second: u64) {
-        if driftnet_base::knob("DN_TALK", 1.0) > 0.0 { self.radio.bits_per_second = bits_per_second; }
+        self.radio.bits_per_second = bits_per_second;
         self.account.change_limit(|limit| limit.radio.bits_per_second = bits_per_second);
     }
 

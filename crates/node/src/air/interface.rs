@@ -40,7 +40,7 @@ impl Interface {
             heard_at: None,
             strays: 0,
             yielding: Yielding::new(cx.now, radio),
-            rate: TrueRate::new(radio),
+            rate: TrueRate::new(number, radio),
             sweep_at: cx.now,
         }
     }
@@ -119,7 +119,8 @@ impl Interface {
     }
 
     pub fn hear_of_rate(&mut self, cx: &mut Context, from: BoatId, word: RateWord) {
-        if let Some(answer) = self.rate.hear(cx, &self.neighbours, self.yielding.status.own_load, from, word) {
+        if let Some(answer) = self.rate.hear(cx, &self.neighbours, self.yielding.status.own_load, from, word)
+        {
             self.send(cx, Class::Control, None, &[answer]);
         }
     }

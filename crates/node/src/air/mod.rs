@@ -23,6 +23,7 @@ mod timers;
 mod turn;
 mod yielding;
 
+pub(crate) use self::rate::{Fate, TrueRate};
 pub use self::yielding::{InterfaceCounters, OtherTraffic, YieldStatus};
 pub(crate) use self::{
     egress::Egress,
@@ -31,4 +32,3 @@ pub(crate) use self::{
     shares::Class,
     turn::{Turn, Turns, Wait},
 };
-pub(crate) use self::rate::{Fate, TrueRate};

@@ -15,7 +15,7 @@ use crate::{
     air::{Class, Egress, Fate, Interface, TrueRate},
     context::Context,
     output::{Event, Outputs},
-    wire::{MAX_DATAGRAM, Mark, Message, RateWord},
+    wire::{Mark, Message, RateWord},
 };
 
 /// There is one for each radio.
@@ -71,8 +71,8 @@ impl Transfer {
         let (now, id, wall_clock_lead) = (cx.now, cx.id, cx.wall_clock_lead);
         let (spells, restraint) = (interface.spells(), interface.restraint());
         let Interface { radio, ref neighbours, ref mut egress, ref mut rate, .. } = *interface;
-        let rate = spells.map(|_| rate);
-        let mut air = Sender { cx, egress, rate, out, table, cache, vouching, sent: Vec::new() };
+        let has_spells = spells.is_some();
+        let mut air = Sender { cx, egress, rate, has_spells, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, stripes, radio: interface.number, now };
         call(
             &mut **strategy,
@@ -96,7 +96,7 @@ impl Transfer {
         if strategy.take_suspicion() {
             cx.prover.turn_wary(now);
         }
-        strategy.take_true_rate().into_iter().for_each(|rate| interface.rate.note_finding(rate));
+        strategy.take_slow_rate().into_iter().for_each(|rate| interface.rate.note_finding(rate));
         if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
             let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second);
             out.event(Event::SlowerThanRate { boat: provider, measured_bps, configured_bps });
@@ -178,8 +178,8 @@ impl transfer::Chunks for TableView<'_> {
 struct Sender<'a> {
     cx: &'a mut Context,
     egress: &'a mut Egress,
-    /// Only while there are spells.
-    rate: Option<&'a mut TrueRate>,
+    rate: &'a mut TrueRate,
+    has_spells: bool,
     out: &'a mut Outputs,
     table: &'a ChunkTable,
     cache: &'a mut EncodeCache,
@@ -196,8 +196,10 @@ impl Sender<'_> {
 
     /// Only a schedule's symbols go in spells.
     fn fate(&mut self, id: SymbolId) -> Fate {
-        let rate = self.rate.as_mut().filter(|_| self.egress.has_control_slots() && !id.is_floor);
-        rate.map_or(Fate::Sent(None), |rate| rate.offer(self.cx.now, id.number, MAX_DATAGRAM))
+        if !self.has_spells || !self.egress.has_control_slots() || id.is_floor {
+            return Fate::Sent(None);
+        }
+        self.rate.offer(self.cx, id.number)
     }
 
     fn send_mark(&mut self, mark: Option<Mark>) {
@@ -222,7 +224,7 @@ impl Air for Sender<'_> {
         let voucher = self.vouching.voucher_before(self.cx.now, self.cache, to, id);
         if let Some(voucher) = &voucher {
             self.egress.send(self.cx, Class::Control, to, std::slice::from_ref(voucher));
-            self.rate.iter_mut().for_each(|rate| rate.break_chain());
+            self.rate.break_chain();
         }
         if let Fate::Sent(mark) = self.fate(id) {
             self.send_mark(mark.filter(|it| it.is_ahead));
@@ -243,6 +245,10 @@ impl Air for Sender<'_> {
 
     fn limit(&self) -> f64 {
         self.egress.limit()
+    }
+
+    fn true_rate(&self) -> Option<u64> {
+        self.rate.if_slower()
     }
 
     fn clear_at(&self) -> Time {

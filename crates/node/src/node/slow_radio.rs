@@ -29,7 +29,9 @@ impl Node {
                 .sign(key, ledgers.trust().fleet());
             match is_ashore {
                 true => out.notice(Notice::Report(report)),
-                false => router.relay.post(cx, interfaces.homeward(), Envelope { priority: PRIORITY, report }),
+                false => {
+                    router.relay.post(cx, interfaces.homeward(), Envelope { priority: PRIORITY, report })
+                }
             }
         }
     }

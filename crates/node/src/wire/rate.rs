@@ -18,7 +18,7 @@ pub enum RateWord {
 }
 
 /// A small frame among a sender's symbols, which tells listeners what they can time.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
     /// The symbol that the mark was queued with, and whether the mark went ahead of it or behind.
     pub number: u16,

@@ -372,6 +372,14 @@ fn a_numbered_charter_and_what_mends_a_split() {
 }
 
 #[test]
+fn word_of_a_slow_radio() {
+    let report =
+        SlowRadioReport { station: BoatId(300), radio: driftnet_node::RadioNumber::FIRST, percent: 49 };
+    let signed = report.sign(&Secret::from_seed([11; 32]), delta::fleet().trust.fleet());
+    expect_vectors("slow-radio.txt", [("report", &signed)]);
+}
+
+#[test]
 fn the_last_words_of_lost_boats() {
     let word =
         |boat, version| verdict::LastWord { boat: BoatId(boat), heard_at: verdict::Clock(1000), version };

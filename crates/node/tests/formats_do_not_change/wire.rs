@@ -228,6 +228,17 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("pause", Message::Pause("pause".into())),
         ("in_hand", Message::InHand(Some(Version(300)), vec![("sonar".parse().unwrap(), Version(2))])),
         ("postscript", Message::Postscript("postscript".into())),
+        (
+            "rate_mark",
+            Message::Rate(RateWord::Mark(Mark {
+                number: 300,
+                is_ahead: false,
+                chained: 0b1010,
+                claim: Slowness(4),
+                is_on_trial: true,
+            })),
+        ),
+        ("rate_timed", Message::Rate(RateWord::Timed { to: BoatId(300), slowness: Slowness(2) })),
     ]
 }
 

@@ -14,7 +14,9 @@ impl Alert {
                 Some(format!("the rollback of version {version} was refused: {why}"))
             }
             Self::AirOrderLost => Some("shore's order about deliveries may not be the one in force".into()),
-            Self::SlowRadio { name, .. } => Some(format!("a radio of {name} is far slower than its config says")),
+            Self::SlowRadio { name, .. } => {
+                Some(format!("a radio of {name} is far slower than its config says"))
+            }
             _ => None,
         }
     }

@@ -178,8 +178,8 @@ impl<S: Strategy> Strategy for Floor<S> {
         std::mem::take(&mut self.has_offered) || self.strategy.take_suspicion()
     }
 
-    fn take_true_rate(&mut self) -> Option<u64> {
-        self.strategy.take_true_rate()
+    fn take_slow_rate(&mut self) -> Option<u64> {
+        self.strategy.take_slow_rate()
     }
 
     fn moves_one_stream_at_a_time(&self) -> bool {

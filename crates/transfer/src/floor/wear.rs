@@ -70,6 +70,10 @@ impl Air for Sparing<'_> {
         self.air.limit()
     }
 
+    fn true_rate(&self) -> Option<u64> {
+        self.air.true_rate()
+    }
+
     fn clear_at(&self) -> Time {
         self.air.clear_at()
     }

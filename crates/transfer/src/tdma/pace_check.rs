@@ -16,6 +16,8 @@ use crate::{Context, Restraint};
 const FIRST_CHUNK: f64 = 16.0;
 /// What each hop from shore adds to that wait.
 const EACH_HOP: f64 = 2.0;
+/// A boat that has heard no symbol cannot know that the radios are slow. Short spells leave time for that, and gated ones need this factor.
+const UNTIMED_RADIO: f64 = 2.0;
 /// What each chunk earns. In peace one comes every 4 to 5.
 const EACH_CHUNK: f64 = 6.5;
 /// A boat that gets ahead can save up this much.
@@ -45,7 +47,8 @@ impl PaceCheck {
         let Some((stream, airtime)) = host else { return false };
         let Some(lacking) = cx.chunks.asked_for(stream).map(|chunks| chunks.len()) else { return false };
         let airtime = airtime.mul_f64(cx.patience());
-        let first_wait = FIRST_CHUNK + EACH_HOP * f64::from(cx.neighbours.hops());
+        let for_the_rate = if cx.spells.is_some_and(|it| it.are_gated) { UNTIMED_RADIO } else { 1.0 };
+        let first_wait = (FIRST_CHUNK + EACH_HOP * f64::from(cx.neighbours.hops())) * for_the_rate;
         let credit = self.account.take().filter(|it| it.stream == stream).map_or(first_wait, |account| {
             let left = account.credit - elapsed.div_duration_f64(airtime);
             let earned = EACH_CHUNK * account.lacking.saturating_sub(lacking) as f64;

@@ -147,7 +147,7 @@ impl Strategy for Unicast {
         self.downloads.shortfall.untold.take()
     }
 
-    fn take_true_rate(&mut self) -> Option<u64> {
+    fn take_slow_rate(&mut self) -> Option<u64> {
         self.downloads.shortfall.lasting.take()
     }
 }

@@ -2,7 +2,9 @@
 
 use driftnet_base::{BoatId, MAX_DATAGRAM, Time};
 
-use super::timers::{LASTING_SLOW_LINK, MAX_SLOW_LINK_SAMPLE, MIN_SLOW_LINK_SAMPLE, SLOW_LINK_WARNING_INTERVAL};
+use super::timers::{
+    LASTING_SLOW_LINK, MAX_SLOW_LINK_SAMPLE, MIN_SLOW_LINK_SAMPLE, SLOW_LINK_WARNING_INTERVAL,
+};
 use crate::{Context, SlowLink};
 
 /// Losses, and a provider that serves others too, explain a link that is slower by less than this.

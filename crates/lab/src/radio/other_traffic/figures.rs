@@ -68,7 +68,6 @@ impl OtherTrafficFigures {
 /// A minute may begin at any second. A run of under a minute is taken whole.
 fn added_in_the_worst_minute(shared: &[Count], alone: &[Count]) -> f64 {
     let width = MINUTE_S.min(shared.len()).min(alone.len()).max(1);
-    eprintln!("DBG minutes {:?}", shared.chunks(width).zip(alone.chunks(width)).map(|(s, a)| ((Count::sum(s).loss() - Count::sum(a).loss()) * 1000.0) as i32).collect::<Vec<_>>()); //DBG
     let minutes = shared.windows(width).zip(alone.windows(width));
     minutes.map(|(shared, alone)| Count::sum(shared).loss() - Count::sum(alone).loss()).fold(0.0, f64::max)
 }

@@ -79,7 +79,6 @@ impl Belief {
     pub fn count_a_mark(&mut self) -> bool {
         self.trial.iter_mut().for_each(|trial| trial.marks_left = trial.marks_left.saturating_sub(1));
         if let Some(trial) = self.trial.take_if(|trial| trial.marks_left == 0 && trial.has_assent) {
-            if self.settled != trial.claim { eprintln!("DBG settle {} -> {}", self.settled.0, trial.claim.0); } //DBG
             (self.settled, self.is_timed) = (trial.claim, true);
         }
         self.trial.is_some()
@@ -124,5 +123,67 @@ impl Belief {
         let slowest = self.trial.as_ref().map_or(self.settled, |trial| trial.slowest).max(feared);
         self.trial = Some(Trial { claim, slowest, marks_left: TRIAL_MARKS, has_assent: false });
         self.words = [None; 2];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Time = Time(0);
+    const CROWD: usize = 10;
+
+    /// Sends a trial's worth of symbols, each with a mark. Returns the share that may then go.
+    fn send(belief: &mut Belief) -> f64 {
+        for _ in 0..TRIAL_MARKS {
+            belief.use_for_a_symbol(NOW);
+            belief.count_a_mark();
+        }
+        belief.use_for_a_symbol(NOW)
+    }
+
+    fn say(belief: &mut Belief, boats: &[u16], slowness: u8) {
+        boats.iter().for_each(|&boat| belief.hear(NOW, BoatId(boat), Slowness(slowness), CROWD));
+    }
+
+    fn timed_at(slowness: u8) -> Belief {
+        let mut belief = Belief::default();
+        send(&mut belief);
+        say(&mut belief, &[1, 2, 3], slowness);
+        send(&mut belief);
+        assert_eq!(belief.timed(), Some(Slowness(slowness)));
+        belief
+    }
+
+    #[test]
+    fn a_station_that_nobody_times_sends_half_of_its_symbols() {
+        assert_eq!([Belief::default(), timed_at(0)].map(|mut it| send(&mut it)), [0.5, 1.0]);
+    }
+
+    #[test]
+    fn two_listeners_slow_a_sender_at_once_and_one_never_does() {
+        let mut belief = timed_at(0);
+        say(&mut belief, &[1, 1, 1], 20);
+        assert_eq!(send(&mut belief), 1.0);
+        say(&mut belief, &[2], 4);
+        assert_eq!(belief.use_for_a_symbol(NOW), 0.5);
+    }
+
+    #[test]
+    fn false_word_of_a_quicker_radio_takes_no_air_if_others_object_in_time() {
+        let mut belief = timed_at(4);
+        for _ in 0..10 {
+            say(&mut belief, &[7, 8, 9], 0);
+            (1..TRIAL_MARKS).for_each(|_| _ = belief.count_a_mark());
+            assert_eq!(belief.settled, Slowness(4));
+            say(&mut belief, &[1, 2], 4);
+        }
+    }
+
+    #[test]
+    fn a_figure_lapses_when_no_symbol_bears_it_out() {
+        let mut belief = timed_at(4);
+        belief.review(NOW + LIFETIME);
+        assert_eq!((belief.settled, belief.timed()), (Slowness::NONE, None));
     }
 }

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Radio, Time};
+use driftnet_base::Time;
 
 use crate::wire::{Mark, Slowness};
 
-/// About how many bytes a mark's frame has.
-const MARK_SIZE: usize = 44;
 /// For the air that a mark takes, symbols take this many times as much: while listeners are to be quick, while only the
 /// marks give them anything to time, and while the symbols come in chains anyway.
 const AIR_IF_URGENT: u32 = 8;
-const AIR_IF_SINGLE: u32 = 45;
+const AIR_IF_SINGLE: u32 = 60;
 const AIR_IF_CHAINED: u32 = 200;
 /// Symbols come in chains if one in this many is chained.
 const FEW_CHAINED: u32 = 4;
@@ -33,14 +31,14 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    /// Call for each symbol as it is queued, with its bytes.
-    pub fn note(&mut self, now: Time, stated: &Radio, number: u16, len: usize) {
+    /// Call for each symbol as it is queued, with its stated airtime.
+    pub fn note(&mut self, now: Time, airtime: Duration, number: u16) {
         let is_chained = now < self.busy_until && self.last == Some(number.wrapping_sub(1));
         let leap = number.wrapping_sub(std::mem::replace(&mut self.number, number));
         self.chained = self.chained.checked_shl(leap.into()).unwrap_or(0) | u64::from(is_chained);
-        (self.last, self.busy_until) = (Some(number), self.busy_until.max(now) + stated.bare_airtime(len));
+        (self.last, self.busy_until) = (Some(number), self.busy_until.max(now) + airtime);
         self.symbols += 1;
-        self.air += stated.bare_airtime(len);
+        self.air += airtime;
     }
 
     /// Call when another frame goes between two symbols.
@@ -48,15 +46,15 @@ impl Marks {
         self.last = None;
     }
 
-    /// The mark for the symbol that was just noted, if one is due. It makes no claim yet.
-    pub fn take(&mut self, stated: &Radio, is_urgent: bool) -> Option<Mark> {
+    /// The mark for the symbol that was just noted, if one with that stated `airtime` is due. It makes no claim yet.
+    pub fn take(&mut self, airtime: Duration, is_urgent: bool) -> Option<Mark> {
         let has_chains = self.chained.count_ones() * FEW_CHAINED >= self.symbols.min(u64::BITS);
         let air_for_each = match (is_urgent, has_chains) {
             (true, _) => AIR_IF_URGENT,
-            (false, false) => driftnet_base::knob("DN_SINGLE", AIR_IF_SINGLE.into()) as u32,
+            (false, false) => AIR_IF_SINGLE,
             (false, true) => AIR_IF_CHAINED,
         };
-        if self.air < stated.bare_airtime(MARK_SIZE) * air_for_each {
+        if self.air < airtime * air_for_each {
             return None;
         }
         // A mark behind a chain's first symbol waits for other senders as its second would have. One behind its last need not.

@@ -19,19 +19,27 @@ mod stopwatch;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, FAR_TOO_SLOW, Neighbours, Radio, Recent, Time, crowd, millis, seconds};
+use driftnet_base::{
+    BoatId, FAR_TOO_SLOW, MAX_DATAGRAM, Neighbours, Radio, RadioNumber, Recent, Time, crowd, millis, seconds,
+};
 
 use self::{belief::Belief, marks::Marks, stopwatch::Stopwatch};
 use crate::{
     context::Context,
-    wire::{self, Mark, Message, RateWord, Slowness},
+    wire::{Mark, Message, RateWord, Slowness},
 };
 
+/// About how many bytes a mark's frame has.
+const MARK_SIZE: usize = 40;
 /// A listener hears about three senders in turn.
 const SENDERS_KEPT: usize = 6;
 /// About this many listeners judge a mark, and none does so more often than this.
 const JUDGES: f64 = 3.0;
 const JUDGING_INTERVAL: Duration = millis(150);
+/// The standard errors by which a radio must be slower than stated for a listener to agree to that, and to learn it from a sender
+/// whose listeners have agreed. A trial asks many times, so chance must have little room there.
+const TO_AGREE: f64 = 3.2;
+const TO_LEARN: f64 = 2.0;
 /// How often a listener checks a claim that it might learn from.
 const LEARNING_INTERVAL: Duration = seconds(1);
 /// What was timed of a sender is forgotten after this long a silence.
@@ -44,6 +52,7 @@ const SYMBOLS_FOR_A_FINDING: u32 = 300;
 const FINDING_INTERVAL: Duration = seconds(400);
 
 pub(crate) struct TrueRate {
+    number: RadioNumber,
     stated: Radio,
     belief: Belief,
     marks: Marks,
@@ -74,14 +83,30 @@ pub(crate) enum Fate {
 }
 
 impl TrueRate {
-    pub fn new(stated: Radio) -> Self {
+    pub fn new(number: RadioNumber, stated: Radio) -> Self {
         let (belief, marks, senders, judges_at, finding, tells_at) = Default::default();
-        Self { stated, belief, marks, credit: 0.0, senders, judges_at, slow_symbols: 0, finding, tells_at }
+        Self {
+            number,
+            stated,
+            belief,
+            marks,
+            credit: 0.0,
+            senders,
+            judges_at,
+            slow_symbols: 0,
+            finding,
+            tells_at,
+        }
     }
 
     /// The radio, at the rate that it is believed to have.
     pub fn radio(&self) -> Radio {
         self.belief.settled.of(self.stated)
+    }
+
+    /// Its bits a second, if that is not the stated rate.
+    pub fn if_slower(&self) -> Option<u64> {
+        (self.belief.settled > Slowness::NONE).then(|| self.radio().bits_per_second)
     }
 
     /// Call about once a second.
@@ -90,20 +115,27 @@ impl TrueRate {
         self.senders.retain(|sender| now - sender.marked_at < SILENCE);
     }
 
-    /// Call for each symbol of a spell, with its bytes.
-    pub fn offer(&mut self, now: Time, number: u16, len: usize) -> Fate {
+    /// Call for each symbol of a spell.
+    pub fn offer(&mut self, cx: &Context, number: u16) -> Fate {
+        let now = cx.now;
         self.credit += self.belief.use_for_a_symbol(now);
         if self.credit < 1.0 {
             return Fate::HeldBack;
         }
         self.credit -= 1.0;
         self.count_a_symbol();
-        self.marks.note(now, &self.stated, number, len);
+        self.marks.note(now, self.stated.bare_airtime(MAX_DATAGRAM), number);
         let is_in_doubt = self.belief.is_in_doubt(now);
-        Fate::Sent(self.marks.take(&self.stated, is_in_doubt).map(|mark| {
+        Fate::Sent(self.marks.take(self.mark_airtime(cx, self.stated), is_in_doubt).map(|mark| {
             let is_on_trial = self.belief.count_a_mark();
             Mark { claim: self.belief.claim(), is_on_trial, ..mark }
         }))
+    }
+
+    /// A wary station signs its marks.
+    fn mark_airtime(&self, cx: &Context, radio: Radio) -> Duration {
+        let mark = [Message::Rate(RateWord::Mark(Mark::default()))];
+        radio.bare_airtime(MARK_SIZE + cx.prover.adds(cx.now, self.number, &mark).unwrap_or(0))
     }
 
     fn count_a_symbol(&mut self) {
@@ -157,9 +189,7 @@ impl TrueRate {
             }
             RateWord::Timed { to, slowness } => {
                 if to == cx.id {
-                    let before = self.belief.claim(); //DBG
                     self.belief.hear(cx.now, from, slowness, neighbours.count());
-                    if before != self.belief.claim() { eprintln!("DBG claim {} {} {} -> {} settled {}", cx.now.0 / 100_000, cx.id.0, before.0, self.belief.claim().0, self.belief.settled.0); } //DBG
                 }
                 None
             }
@@ -176,8 +206,7 @@ impl TrueRate {
     ) -> Option<Slowness> {
         let (now, mark) = (cx.now, Mark { claim: mark.claim.min(Slowness::MOST), ..mark });
         let mut sender = self.senders.take(|sender| sender.id == from).unwrap_or_else(|| Sender::new(from));
-        let len = wire::size(&[Message::Rate(RateWord::Mark(mark))]);
-        sender.stopwatch.hear_mark(now, mark, mark.claim.of(self.stated).bare_airtime(len));
+        sender.stopwatch.hear_mark(now, mark, self.mark_airtime(cx, mark.claim.of(self.stated)));
         sender.marked_at = now;
         if !mark.is_on_trial && sender.confirms_anew(now, mark.claim, load, self.belief.settled) {
             self.belief.learn_from_a_neighbour(now, mark.claim);
@@ -189,7 +218,7 @@ impl TrueRate {
             self.judges_at = now + JUDGING_INTERVAL;
         }
         let answer = match is_due && crowd::speaks(&mut cx.rng, JUDGES, neighbours.crowd()) {
-            true if mark.is_on_trial => sender.stopwatch.verdict(load, self.belief.settled),
+            true if mark.is_on_trial => sender.stopwatch.verdict(load, self.belief.settled, TO_AGREE),
             true => sender.stopwatch.objection(load),
             false => None,
         };
@@ -210,7 +239,7 @@ impl Sender {
             return false;
         }
         self.learns_at = now + LEARNING_INTERVAL;
-        let is_right = self.stopwatch.verdict(load, expects) == Some(claim);
+        let is_right = self.stopwatch.verdict(load, expects, TO_LEARN) == Some(claim);
         self.confirmed = if is_right { Some(claim) } else { self.confirmed };
         is_right
     }

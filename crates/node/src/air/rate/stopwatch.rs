@@ -25,10 +25,12 @@ const FEWEST: usize = 12;
 const GAPS_FOR_ASSENT: usize = 40;
 const WAITS_FOR_ASSENT: usize = 8;
 /// The standard errors by which gaps must differ from the stated rate, from any other settled claim, and from one on trial.
-const AGAINST_THE_STATED: f64 = 4.0;
+const AGAINST_THE_STATED: f64 = 3.8;
 const AGAINST_A_CLAIM: f64 = 3.0;
 const AGAINST_A_TRIAL: f64 = 1.0;
-/// The same for agreeing that a radio is slower than stated, and for the waits to count.
+/// The least of those for leaving the first step, which takes long to find again.
+const BACK_TO_THE_STATED: f64 = 2.0;
+/// The same for withholding assent, and for the waits to count.
 const FOR_ASSENT: f64 = 2.0;
 const FOR_WAITS: f64 = 1.0;
 /// Waits of up to this share of a symbol show no other sender.
@@ -75,8 +77,8 @@ struct Estimate {
     error: f64,
     /// The same two without the time of another sender that this one defers to, if there seems to be one.
     less_a_rival: Option<(f64, f64)>,
-    /// Whether the radio is slower than stated, whatever the sender has waited for.
-    is_surely_slow: bool,
+    /// How sure it is that the radio is slower than stated, whatever the sender has waited for.
+    errors_over_the_stated: f64,
 }
 
 impl Stopwatch {
@@ -101,7 +103,10 @@ impl Stopwatch {
         let between = |from: Time, to: Time| (to.0 as f64 - from.0 as f64) as f32 / symbol;
         let mut heard = [None; u64::BITS as usize];
         for &(number, at) in self.arrivals.iter().rev().filter(|&&(_, at)| marked_at - at < STALE) {
-            heard.get_mut(usize::from(mark.number.wrapping_sub(number))).into_iter().for_each(|it| *it = Some(at));
+            heard
+                .get_mut(usize::from(mark.number.wrapping_sub(number)))
+                .into_iter()
+                .for_each(|it| *it = Some(at));
         }
         let links: Vec<_> = (0..u64::BITS as u8).rev().collect();
         for chain in links.chunk_by(|_, &later| mark.chained >> later & 1 == 1) {
@@ -124,8 +129,8 @@ impl Stopwatch {
     }
 
     /// The slowness that was timed, once there are enough gaps to judge a claim that is on trial. One that is no slower than
-    /// this station `expects` needs few.
-    pub fn verdict(&self, load: f64, expects: Slowness) -> Option<Slowness> {
+    /// this station `expects` needs few. Any other needs gaps that are so many standard `errors` too long for the stated rate.
+    pub fn verdict(&self, load: f64, expects: Slowness, errors: f64) -> Option<Slowness> {
         if let Some(objection) = self.objection(load) {
             return Some(objection);
         }
@@ -134,7 +139,7 @@ impl Stopwatch {
             // Gaps that are probably too long may yet show that for sure.
             return (estimate.least(FOR_ASSENT) < self.claim.factor() * TOLERANCE).then_some(self.claim);
         }
-        let assent = estimate.is_surely_slow.then_some(self.claim);
+        let assent = (estimate.errors_over_the_stated > errors).then_some(self.claim);
         let verdict = estimate.against(self.claim, AGAINST_A_TRIAL, 1.0).or(assent);
         verdict.filter(|_| sums.gaps >= GAPS_FOR_ASSENT && sums.waits >= WAITS_FOR_ASSENT)
     }
@@ -181,7 +186,7 @@ impl Sums {
             factor,
             error,
             less_a_rival: has_rival.then_some((factor - rival, both_errors)),
-            is_surely_slow: !has_rival && factor - rival - FOR_ASSENT * both_errors > 1.0,
+            errors_over_the_stated: if has_rival { 0.0 } else { (factor - rival - 1.0) / both_errors },
         }
     }
 }
@@ -194,13 +199,106 @@ impl Estimate {
 
     /// The slowness that suits, if the claim is out by so many standard errors.
     fn against(self, claim: Slowness, errors: f64, spare: f64) -> Option<Slowness> {
-        if self.least(errors) > claim.factor() * TOLERANCE {
+        if self.least(errors) > claim.factor() && self.least(errors / 2.0) > claim.factor() * TOLERANCE {
             return Some(Slowness::suiting(self.least(0.0)));
         }
         // A mark may wait longer than a symbol does, so waits are no reason to go quicker.
-        let most = self.factor + errors * self.error;
-        claim.a_step_less().filter(|less| most * spare < less.factor() * TOLERANCE)?;
+        let less = claim.a_step_less()?;
+        let errors = if less == Slowness::NONE { errors.max(BACK_TO_THE_STATED) } else { errors };
+        if (self.factor + errors * self.error) * spare >= less.factor() * TOLERANCE {
+            return None;
+        }
         let may_be_as_stated = self.factor - self.error < TOLERANCE;
         Some(if may_be_as_stated { Slowness::NONE } else { Slowness::suiting(self.factor) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::Rng;
+
+    use super::*;
+    use crate::air::rate::marks::Marks;
+
+    const SYMBOL: Duration = Duration::from_micros(6250);
+    const MARK: Duration = Duration::from_micros(500);
+
+    /// A sender of two symbols a spell, whose frames take so many times as long as stated. A fifth are lost.
+    struct Air {
+        slowness: f64,
+        /// The chance that another sender's symbol goes ahead of each frame.
+        rival: f64,
+        /// The listener reads its socket only once in so many microseconds.
+        reads_every: u64,
+    }
+
+    const RIGHT: Air = Air { slowness: 1.0, rival: 0.0, reads_every: 1 };
+
+    impl Air {
+        /// The listener after so many spells of a sender that makes this claim.
+        fn play(&self, seed: u64, spells: u16, claim: Slowness, is_urgent: bool) -> Stopwatch {
+            let (mut rng, mut marks, mut heard) = (Rng::with_seed(seed), Marks::default(), Vec::new());
+            for spell in 0..spells {
+                let (now, mut left_at) = (Time(0) + millis(100) * spell.into(), Time(0));
+                for number in [2 * spell, 2 * spell + 1] {
+                    marks.note(now, SYMBOL, number);
+                    let mark = marks.take(MARK, is_urgent).map(|mark| Mark { claim, ..mark });
+                    let mut frames = Vec::from_iter([None].into_iter().chain(mark.map(Some)));
+                    frames.sort_by_key(|it| it.is_none_or(|mark| !mark.is_ahead));
+                    for frame in frames {
+                        let wait = if rng.f64() < self.rival { SYMBOL } else { Duration::ZERO };
+                        left_at =
+                            left_at.max(now) + wait + frame.map_or(SYMBOL, |_| MARK).mul_f64(self.slowness);
+                        let at = Time((left_at.0 + rng.u64(..10_000)).next_multiple_of(self.reads_every));
+                        heard.extend((rng.f64() > 0.2).then_some((at, number, frame)));
+                    }
+                }
+            }
+            heard.sort_by_key(|&(at, ..)| at);
+            let mut stopwatch = Stopwatch::default();
+            for (at, number, frame) in heard {
+                match frame {
+                    Some(mark) => stopwatch.hear_mark(at, mark, MARK.mul_f64(claim.factor())),
+                    None => stopwatch.hear_symbol(at, number, SYMBOL),
+                }
+            }
+            stopwatch
+        }
+
+        /// Of a hundred listeners, how many object to the stated rate after so many spells.
+        fn objections(&self, spells: u16) -> usize {
+            let objects =
+                |&seed: &u64| self.play(seed, spells, Slowness::NONE, false).objection(0.0).is_some();
+            (0..100).filter(objects).count()
+        }
+    }
+
+    #[test]
+    fn half_the_rate_shows_within_a_second_or_two_and_a_small_shortfall_within_a_turn() {
+        assert!(Air { slowness: 2.0, ..RIGHT }.objections(60) >= 95);
+        assert!(Air { slowness: 1.25, ..RIGHT }.objections(500) >= 90);
+    }
+
+    #[test]
+    fn nobody_objects_to_a_right_rate_however_late_the_listener_reads() {
+        for (reads_every, spells) in [1, 7000, 47_000].into_iter().flat_map(|it| [(it, 60), (it, 1000)]) {
+            assert_eq!(Air { reads_every, ..RIGHT }.objections(spells), 0, "{reads_every} {spells}");
+        }
+    }
+
+    #[test]
+    fn listeners_agree_that_a_radio_is_slow_but_not_that_a_sender_which_defers_is() {
+        let agreeing = |air: Air| {
+            let verdict = |seed| air.play(seed, 100, Slowness(4), true).verdict(0.0, Slowness::NONE, 3.2);
+            (0..100).filter(|&seed| verdict(seed) == Some(Slowness(4))).count()
+        };
+        assert!(agreeing(Air { slowness: 2.0, ..RIGHT }) >= 70);
+        assert_eq!(agreeing(Air { rival: 0.9, ..RIGHT }), 0);
+    }
+
+    #[test]
+    fn a_radio_that_has_recovered_is_told_so() {
+        let told = |seed| RIGHT.play(seed, 100, Slowness(4), true).objection(0.0);
+        assert!((0..100).all(|seed| told(seed).is_some_and(|it| it < Slowness(4))));
     }
 }

@@ -19,7 +19,9 @@ mod timers;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd};
+use driftnet_base::{
+    BoatId, LEAST_SHARE, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::sensor::InterfaceCounters;
@@ -39,6 +41,8 @@ const TELLINGS: u8 = 3;
 const TELLERS: f64 = 3.0;
 /// For short spells a load is rounded up to a multiple of this, since their period changes with it. That of long ones does not.
 const PERCENT_STEP: u8 = 2;
+/// The period of short spells grows by this share for each further stated time that a symbol takes.
+const LONGER_FOR_SLOWNESS: f64 = 0.045;
 
 /// What the config says of other traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -69,7 +73,9 @@ pub struct YieldStatus {
 }
 
 pub(crate) struct Yielding {
+    /// The radio at its true rate, and at the stated one. Hosts tell each other their loads by the stated one, which all know.
     radio: Radio,
+    as_stated: Radio,
     pub stated: OtherTraffic,
     sensor: Sensor,
     reading: Reading,
@@ -115,6 +121,7 @@ impl Yielding {
     pub fn new(now: Time, radio: Radio) -> Self {
         Self {
             radio,
+            as_stated: radio,
             stated: OtherTraffic::Sensed,
             sensor: Sensor::default(),
             reading: Reading::default(),
@@ -217,7 +224,7 @@ impl Yielding {
         }
         self.review_at = cx.now + timers::REVIEW_INTERVAL;
         let (before, had_gates) = (self.status, self.gates);
-        self.reading = self.sensor.read(cx.now, &self.radio, crowd, self.reading.is_steady);
+        self.reading = self.sensor.read(cx.now, &self.as_stated, crowd, self.reading.is_steady);
         let own_load = self.look_around(cx);
         self.choose_spells(cx.now, cx.id, own_load);
         let status = self.status;
@@ -241,7 +248,9 @@ impl Yielding {
     fn look_around(&mut self, cx: &Context) -> f64 {
         let Reading { sent, received, length, is_steady, may_be_steady, is_relayed } = self.reading;
         let stated = if let OtherTraffic::Load(load) = self.stated { Some(load) } else { None };
-        let load = (sent + self.hosts.load().max(received)).max(stated.unwrap_or(0.0)).min(1.0);
+        let load = ((sent + self.hosts.load().max(received)) * self.slowness(length))
+            .max(stated.unwrap_or(0.0))
+            .min(1.0);
         if self.is_off() {
             self.sightings = Sightings::default();
         } else if is_steady || stated.is_some() {
@@ -254,6 +263,20 @@ impl Yielding {
         }
         self.sightings.keep_the_best(cx.now);
         load
+    }
+
+    /// How many times longer than stated a frame of so many bytes holds the air.
+    fn slowness(&self, length: usize) -> f64 {
+        self.radio.bare_airtime(length).div_duration_f64(self.as_stated.bare_airtime(length))
+    }
+
+    /// Other traffic's tries are no further apart on a radio that has fallen back, so more of them meet one long symbol.
+    fn with_longer_rests(&self, spells: Spells) -> Spells {
+        let longer = spells.period.mul_f64(LONGER_FOR_SLOWNESS * (self.slowness(MAX_DATAGRAM) - 1.0));
+        Spells {
+            period: (spells.period + longer).min(spells.length().div_f64(LEAST_SHARE).max(spells.period)),
+            ..spells
+        }
     }
 
     fn choose_spells(&mut self, now: Time, id: BoatId, own_load: f64) {
@@ -283,7 +306,7 @@ impl Yielding {
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
         let spells = long
             .unwrap_or_else(|| policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest()));
-        let spells = if spells.are_gated { spells } else { Spells { period: spells.period.mul_f64((spells.symbol.as_secs_f64() * 1e3 / driftnet_base::knob("DN_FROM", 12.5)).max(1.0).powf(driftnet_base::knob("DN_POW", 0.0))), ..spells } }; //DBG
+        let spells = if spells.are_gated { spells } else { self.with_longer_rests(spells) };
         self.spells = Some(spells);
         self.status = YieldStatus {
             own_load,
