@@ -92,6 +92,12 @@ fn nor_one_under_a_cap() {
 }
 
 #[test]
+fn a_cap_on_a_silent_channel_holds_when_the_radios_fall_back_in_mid_delivery() {
+    let run = deliver("share = 0.5", &[change(60, 0.5, "['shore', 'all']")]);
+    assert!(run.report.air.busiest_share.unwrap() <= 0.5, "{:#?}", run.report);
+}
+
+#[test]
 fn spells_follow_a_radio_that_falls_back_in_mid_delivery_and_recovers() {
     let fall = change(40, 0.5, "['shore', 'all']");
     let [slow, mended] = [vec![fall.clone()], vec![fall, change(100, 1.0, "['shore', 'all']")]]

@@ -52,13 +52,17 @@ struct Word {
 }
 
 impl Belief {
-    /// Call for each symbol. Returns the share of its spells' symbols that this station may send.
-    pub fn use_for_a_symbol(&mut self, now: Time) -> f64 {
-        self.lapses_at = now + LIFETIME;
+    /// The share of a spell's symbols that this station may send. It begins a trial if it has not been timed.
+    pub fn share_of_a_spell(&mut self) -> f64 {
         if !self.is_timed && self.trial.is_none() {
             self.try_out(self.settled, self.settled.doubled());
         }
-        self.trial.as_ref().map_or(1.0, |trial| self.settled.factor() / trial.slowest.factor())
+        self.settled.factor() / self.feared().factor()
+    }
+
+    /// The slowest figure that may be true.
+    pub fn feared(&self) -> Slowness {
+        self.trial.as_ref().map_or(self.settled, |trial| trial.slowest)
     }
 
     /// Whether listeners should be given much to time.
@@ -108,7 +112,7 @@ impl Belief {
         }
     }
 
-    /// A neighbour's symbols are as slow as this station takes its own to be.
+    /// Call for each symbol that this station sends, and each mark of a neighbour that is as slow.
     pub fn keep(&mut self, now: Time) {
         self.lapses_at = now + LIFETIME;
     }
@@ -120,7 +124,7 @@ impl Belief {
     }
 
     fn try_out(&mut self, claim: Slowness, feared: Slowness) {
-        let slowest = self.trial.as_ref().map_or(self.settled, |trial| trial.slowest).max(feared);
+        let slowest = self.feared().max(feared);
         self.trial = Some(Trial { claim, slowest, marks_left: TRIAL_MARKS, has_assent: false });
         self.words = [None; 2];
     }
@@ -136,10 +140,10 @@ mod tests {
     /// Sends a trial's worth of symbols, each with a mark. Returns the share that may then go.
     fn send(belief: &mut Belief) -> f64 {
         for _ in 0..TRIAL_MARKS {
-            belief.use_for_a_symbol(NOW);
+            belief.share_of_a_spell();
             belief.count_a_mark();
         }
-        belief.use_for_a_symbol(NOW)
+        belief.share_of_a_spell()
     }
 
     fn say(belief: &mut Belief, boats: &[u16], slowness: u8) {
@@ -166,7 +170,7 @@ mod tests {
         say(&mut belief, &[1, 1, 1], 20);
         assert_eq!(send(&mut belief), 1.0);
         say(&mut belief, &[2], 4);
-        assert_eq!(belief.use_for_a_symbol(NOW), 0.5);
+        assert_eq!(belief.share_of_a_spell(), 0.5);
     }
 
     #[test]

@@ -1,5 +1,5 @@
-//! Finds out how long this station's symbols truly hold the air, while it sends them in spells. A radio may fall back to a
-//! lower rate at any time, and symbols that take longer than stated would fill the rests.
+//! Finds out how long this station's symbols truly hold the air, while it sends them in spells or under a cap. A radio may fall
+//! back to a lower rate at any time, and symbols that take longer than stated would fill the rests.
 //!
 //! A host cannot see when a frame leaves its radio, so the listeners do the timing.
 //!
@@ -9,7 +9,7 @@
 //! - `slowness`: the steps in which the result is told.
 //!
 //! Invariants:
-//! - A station that sends no spells, and hears none, says nothing and throws no dice.
+//! - On a silent channel with no cap, a station says nothing and throws no dice.
 //! - No word makes a station take more air than it would at the stated rate.
 
 mod belief;
@@ -44,6 +44,8 @@ const TO_LEARN: f64 = 2.0;
 const LEARNING_INTERVAL: Duration = seconds(1);
 /// What was timed of a sender is forgotten after this long a silence.
 const SILENCE: Duration = seconds(120);
+/// Under a cap, symbols are timed for this long after one has come late.
+const WATCH: Duration = seconds(60);
 /// A heavier load than this is not allowed for, since any neighbour can claim one.
 const MOST_LOAD: f64 = 0.2;
 /// The operator is told once so many symbols in a row have gone with no objection to their being far too slow, and again this
@@ -58,6 +60,10 @@ pub(crate) struct TrueRate {
     marks: Marks,
     /// The part of a symbol that may be sent, of those that a trial has held back.
     credit: f64,
+    /// Under a cap with no spells: until when symbols are timed although they seem as quick as stated, and when the radio's
+    /// queue should be empty.
+    watched_until: Time,
+    busy_until: Time,
     senders: Recent<Sender, SENDERS_KEPT>,
     judges_at: Time,
     /// The symbols that have gone in a row at a settled figure that is far too slow.
@@ -76,7 +82,7 @@ struct Sender {
     learns_at: Time,
 }
 
-/// What becomes of a symbol that a spell has room for by the settled figure.
+/// What becomes of a symbol that the schedule has room for.
 pub(crate) enum Fate {
     HeldBack,
     Sent(Option<Mark>),
@@ -91,6 +97,8 @@ impl TrueRate {
             belief,
             marks,
             credit: 0.0,
+            watched_until: Time::default(),
+            busy_until: Time::default(),
             senders,
             judges_at,
             slow_symbols: 0,
@@ -115,14 +123,22 @@ impl TrueRate {
         self.senders.retain(|sender| now - sender.marked_at < SILENCE);
     }
 
-    /// Call for each symbol of a spell.
-    pub fn offer(&mut self, cx: &Context, number: u16) -> Fate {
-        let now = cx.now;
-        self.credit += self.belief.use_for_a_symbol(now);
-        if self.credit < 1.0 {
-            return Fate::HeldBack;
+    /// A listener has found this station's symbols late.
+    pub fn doubt(&mut self, now: Time) {
+        self.watched_until = now + WATCH;
+    }
+
+    /// Call for each symbol of a schedule, and say whether it goes in a spell.
+    pub fn offer(&mut self, cx: &Context, number: u16, is_in_a_spell: bool) -> Fate {
+        let (now, is_watched) =
+            (cx.now, cx.now < self.watched_until || self.belief.feared() > Slowness::NONE);
+        match is_in_a_spell {
+            true if self.fits_the_spell() => {}
+            false if !self.stated.is_capped() || !is_watched => return Fate::Sent(None),
+            false if self.fits_the_slots(now) => {}
+            _ => return Fate::HeldBack,
         }
-        self.credit -= 1.0;
+        self.belief.keep(now);
         self.count_a_symbol();
         self.marks.note(now, self.stated.bare_airtime(MAX_DATAGRAM), number);
         let is_in_doubt = self.belief.is_in_doubt(now);
@@ -130,6 +146,25 @@ impl TrueRate {
             let is_on_trial = self.belief.count_a_mark();
             Mark { claim: self.belief.claim(), is_on_trial, ..mark }
         }))
+    }
+
+    /// Spells are sized by the settled figure, so a trial leaves out some of their symbols.
+    fn fits_the_spell(&mut self) -> bool {
+        self.credit += self.belief.share_of_a_spell();
+        let fits = self.credit >= 1.0;
+        self.credit = self.credit.fract();
+        fits
+    }
+
+    /// Under a cap each slot has a symbol. Those that the radio cannot keep up with would queue, and go in the cap's rest.
+    fn fits_the_slots(&mut self, now: Time) -> bool {
+        let feared = self.belief.feared();
+        let symbol = feared.of(self.stated).bare_airtime(MAX_DATAGRAM);
+        let fits = feared == Slowness::NONE || self.busy_until <= now + symbol;
+        if fits {
+            self.busy_until = self.busy_until.max(now) + symbol;
+        }
+        fits
     }
 
     /// A wary station signs its marks.
