@@ -118,7 +118,7 @@ fn a_right_rate_is_never_taken_for_a_slow_one() {
     let airs =
         [deferring, format!("jitter = '40ms'\n{EVEN}"), EVEN.replace("0.05", "0.2"), "sense = 2.0".into()];
     for air in airs {
-        assert_eq!(alerts(&deliver(&air, &[])), [], "{air}");
+        assert!(alerts(&deliver(&air, &[])).is_empty(), "{air}");
     }
 }
 
