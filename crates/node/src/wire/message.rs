@@ -134,7 +134,8 @@ impl Message {
 
     /// Whether the message is rationed by its sender's name, so that a replay must not count.
     pub fn is_rationed(&self) -> bool {
-        matches!(self, Self::Search(_)) || self.decode::<floor::Message>().is_some()
+        matches!(self, Self::Search(_) | Self::Rate(RateWord::Timed { .. }))
+            || self.decode::<floor::Message>().is_some()
     }
 
     /// Whether the message never counts without a [`Proof`].

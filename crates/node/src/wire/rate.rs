@@ -10,7 +10,7 @@ pub struct Slowness(pub u8);
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RateWord {
     Mark(Mark),
-    /// I have timed your symbols, and this is their slowness.
+    /// I have timed your symbols, and this is their slowness. It is always signed, so that a captured boat has one vote.
     Timed {
         to: driftnet_base::BoatId,
         slowness: Slowness,

@@ -23,8 +23,9 @@ const LIFETIME: Duration = seconds(600);
 const TRIAL_MARKS: u8 = 24;
 /// One listener's word waits this long for another's.
 const WORD_LIFETIME: Duration = seconds(2);
-/// With more neighbours than this, one listener's word changes nothing.
+/// With more neighbours than this, one listener's word changes nothing. With fewer it is believed up to a quarter of the rate.
 const TOO_FEW_TO_VOTE: usize = 3;
+const MOST_ON_ONE_WORD: Slowness = Slowness(8);
 
 #[derive(Default)]
 pub(super) struct Belief {
@@ -97,7 +98,10 @@ impl Belief {
         };
         let earlier = self.words[side].replace(Word { from, slowness, until: now + WORD_LIFETIME });
         let second = earlier.filter(|word| word.from != from && now < word.until).map(|word| word.slowness);
-        if let Some(second) = second.or((neighbours <= TOO_FEW_TO_VOTE).then_some(slowness)) {
+        let alone = if slowness > claim { slowness.min(MOST_ON_ONE_WORD).max(claim) } else { slowness };
+        if let Some(second) =
+            second.or(Some(alone).filter(|&it| it != claim && neighbours <= TOO_FEW_TO_VOTE))
+        {
             let milder = if slowness > claim { slowness.min(second) } else { slowness.max(second) };
             self.try_out(milder, milder);
         }
@@ -115,6 +119,13 @@ impl Belief {
     /// Call for each symbol that this station sends, and each mark of a neighbour that is as slow.
     pub fn keep(&mut self, now: Time) {
         self.lapses_at = now + LIFETIME;
+    }
+
+    /// Has listeners time this station afresh.
+    pub fn check(&mut self) {
+        if self.trial.is_none() {
+            self.try_out(self.settled, self.settled);
+        }
     }
 
     pub fn review(&mut self, now: Time) {

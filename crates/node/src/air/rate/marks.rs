@@ -11,6 +11,8 @@ use crate::wire::{Mark, Slowness};
 const AIR_IF_URGENT: u32 = 8;
 const AIR_IF_SINGLE: u32 = 60;
 const AIR_IF_CHAINED: u32 = 200;
+/// A sender that believes its radio to be very slow sends few symbols, and must still learn soon if that is wrong.
+const LONGEST_APART: Duration = Duration::from_millis(250);
 /// Symbols come in chains if one in this many is chained.
 const FEW_CHAINED: u32 = 4;
 /// Of marks beside single symbols, one in this many goes behind its symbol.
@@ -27,6 +29,7 @@ pub(super) struct Marks {
     /// The symbols since the last mark, and the air that they should have taken.
     symbols: u32,
     air: Duration,
+    marked_at: Time,
     turn: u8,
 }
 
@@ -47,14 +50,14 @@ impl Marks {
     }
 
     /// The mark for the symbol that was just noted, if one with that stated `airtime` is due. It makes no claim yet.
-    pub fn take(&mut self, airtime: Duration, is_urgent: bool) -> Option<Mark> {
+    pub fn take(&mut self, now: Time, airtime: Duration, is_urgent: bool) -> Option<Mark> {
         let has_chains = self.chained.count_ones() * FEW_CHAINED >= self.symbols.min(u64::BITS);
         let air_for_each = match (is_urgent, has_chains) {
             (true, _) => AIR_IF_URGENT,
             (false, false) => AIR_IF_SINGLE,
             (false, true) => AIR_IF_CHAINED,
         };
-        if self.air < airtime * air_for_each {
+        if self.air < airtime * air_for_each && (has_chains || now < self.marked_at + LONGEST_APART) {
             return None;
         }
         // A mark behind a chain's first symbol waits for other senders as its second would have. One behind its last need not.
@@ -66,7 +69,7 @@ impl Marks {
         let is_ahead = self.turn > 0 && !has_chains;
         let chained = std::mem::take(&mut self.chained) & !u64::from(is_ahead);
         self.last.take_if(|_| !is_ahead);
-        (self.symbols, self.air) = (0, Duration::ZERO);
+        (self.symbols, self.air, self.marked_at) = (0, Duration::ZERO, now);
         Some(Mark { number: self.number, is_ahead, chained, claim: Slowness::NONE, is_on_trial: false })
     }
 }

@@ -125,7 +125,11 @@ impl TrueRate {
 
     /// A listener has found this station's symbols late.
     pub fn doubt(&mut self, now: Time) {
-        self.watched_until = now + WATCH;
+        if self.stated.is_capped() && now >= self.watched_until {
+            self.watched_until = now + WATCH;
+            self.belief.keep(now);
+            self.belief.check();
+        }
     }
 
     /// Call for each symbol of a schedule, and say whether it goes in a spell.
@@ -142,7 +146,7 @@ impl TrueRate {
         self.count_a_symbol();
         self.marks.note(now, self.stated.bare_airtime(MAX_DATAGRAM), number);
         let is_in_doubt = self.belief.is_in_doubt(now);
-        Fate::Sent(self.marks.take(self.mark_airtime(cx, self.stated), is_in_doubt).map(|mark| {
+        Fate::Sent(self.marks.take(now, self.mark_airtime(cx, self.stated), is_in_doubt).map(|mark| {
             let is_on_trial = self.belief.count_a_mark();
             Mark { claim: self.belief.claim(), is_on_trial, ..mark }
         }))

@@ -242,7 +242,7 @@ mod tests {
                 let (now, mut left_at) = (Time(0) + millis(100) * spell.into(), Time(0));
                 for number in [2 * spell, 2 * spell + 1] {
                     marks.note(now, SYMBOL, number);
-                    let mark = marks.take(MARK, is_urgent).map(|mark| Mark { claim, ..mark });
+                    let mark = marks.take(now, MARK, is_urgent).map(|mark| Mark { claim, ..mark });
                     let mut frames = Vec::from_iter([None].into_iter().chain(mark.map(Some)));
                     frames.sort_by_key(|it| it.is_none_or(|mark| !mark.is_ahead));
                     for frame in frames {
