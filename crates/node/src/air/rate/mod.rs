@@ -20,7 +20,8 @@ mod stopwatch;
 use std::time::Duration;
 
 use driftnet_base::{
-    BoatId, FAR_TOO_SLOW, MAX_DATAGRAM, Neighbours, Radio, RadioNumber, Recent, Time, crowd, millis, seconds,
+    BoatId, FAR_TOO_SLOW, Half, MAX_DATAGRAM, Neighbours, Radio, RadioNumber, Recent, Time, crowd, millis,
+    seconds,
 };
 
 use self::{belief::Belief, marks::Marks, stopwatch::Stopwatch};
@@ -36,6 +37,9 @@ const SENDERS_KEPT: usize = 6;
 /// About this many listeners judge a mark, and none does so more often than this.
 const JUDGES: f64 = 3.0;
 const JUDGING_INTERVAL: Duration = millis(150);
+/// If so many judgings bring no answer, each further one has more judges, up to this many times as many.
+const USUAL_WAIT: u8 = 20;
+const MOST_JUDGINGS: u8 = 8;
 /// The standard errors by which a radio must be slower than stated for a listener to agree to that, and to learn it from a sender
 /// whose listeners have agreed. A trial asks many times, so chance must have little room there.
 const TO_AGREE: f64 = 3.2;
@@ -80,6 +84,8 @@ struct Sender {
     /// Its last claim that this station has found to be right.
     confirmed: Option<Slowness>,
     learns_at: Time,
+    /// How often its trial has been judged since anyone was heard to answer.
+    unanswered: u8,
 }
 
 /// What becomes of a symbol that the schedule has room for.
@@ -206,10 +212,15 @@ impl TrueRate {
         self.marks.break_chain();
     }
 
-    pub fn hear_symbol(&mut self, now: Time, from: BoatId, number: u16, len: usize) {
-        if let Some(sender) = self.senders.iter_mut().find(|sender| sender.id == from) {
-            sender.stopwatch.hear_symbol(now, number, self.stated.bare_airtime(len));
-        }
+    /// A symbol that goes in halves has arrived when the last of them has.
+    pub fn hear_symbol(&mut self, now: Time, from: BoatId, number: u16, half: Option<Half>) {
+        let Some(sender) = self.senders.iter_mut().find(|sender| sender.id == from) else { return };
+        let (frames, len) = match half {
+            None => (1, MAX_DATAGRAM),
+            Some(half) if half == Half::in_order(number)[1] => (2, Half::DATAGRAM),
+            Some(_) => return,
+        };
+        sender.stopwatch.hear_symbol(now, number, frames, self.stated.bare_airtime(len));
     }
 
     /// Other traffic takes this `load` of the air here. Returns the answer to send, if any.
@@ -227,6 +238,7 @@ impl TrueRate {
                 Some(Message::Rate(RateWord::Timed { to: from, slowness }))
             }
             RateWord::Timed { to, slowness } => {
+                self.senders.iter_mut().filter(|it| it.id == to).for_each(|it| it.unanswered = 0);
                 if to == cx.id {
                     self.belief.hear(cx.now, from, slowness, neighbours.count());
                 }
@@ -255,8 +267,11 @@ impl TrueRate {
         let is_due = now >= self.judges_at;
         if is_due {
             self.judges_at = now + JUDGING_INTERVAL;
+            sender.unanswered = if mark.is_on_trial { sender.unanswered.saturating_add(1) } else { 0 };
         }
-        let answer = match is_due && crowd::speaks(&mut cx.rng, JUDGES, neighbours.crowd()) {
+        // Most of the crowd may be too old to answer, or be one liar's names.
+        let judges = JUDGES * f64::from(sender.unanswered.saturating_sub(USUAL_WAIT).clamp(1, MOST_JUDGINGS));
+        let answer = match is_due && crowd::speaks(&mut cx.rng, judges, neighbours.crowd()) {
             true if mark.is_on_trial => sender.stopwatch.verdict(load, self.belief.settled, TO_AGREE),
             true => sender.stopwatch.objection(load),
             false => None,
@@ -268,8 +283,8 @@ impl TrueRate {
 
 impl Sender {
     fn new(id: BoatId) -> Self {
-        let (stopwatch, marked_at, confirmed, learns_at) = Default::default();
-        Self { id, stopwatch, marked_at, confirmed, learns_at }
+        let (stopwatch, marked_at, confirmed, learns_at, unanswered) = Default::default();
+        Self { id, stopwatch, marked_at, confirmed, learns_at, unanswered }
     }
 
     /// Whether this settled claim is news, and is right by this station's own timing.

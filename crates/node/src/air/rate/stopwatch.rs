@@ -22,12 +22,12 @@ const STALE: Duration = seconds(4);
 /// The fewest gaps that are judged. Twice as many are judged too, and so on, so a large change shows soon and a small one late.
 const FEWEST: usize = 12;
 /// A claim that the radio is slow needs this many gaps and waits before it is agreed to.
-const GAPS_FOR_ASSENT: usize = 40;
+const GAPS_FOR_ASSENT: usize = 64;
 const WAITS_FOR_ASSENT: usize = 8;
 /// The standard errors by which gaps must differ from the stated rate, from any other settled claim, and from one on trial.
 const AGAINST_THE_STATED: f64 = 3.8;
-const AGAINST_A_CLAIM: f64 = 3.0;
-const AGAINST_A_TRIAL: f64 = 1.0;
+const AGAINST_A_CLAIM: f64 = 2.8;
+const AGAINST_A_TRIAL: f64 = 0.5;
 /// The least of those for leaving the first step, which takes long to find again.
 const BACK_TO_THE_STATED: f64 = 2.0;
 /// The same for withholding assent, and for the waits to count.
@@ -36,15 +36,16 @@ const FOR_WAITS: f64 = 1.0;
 /// Waits of up to this share of a symbol show no other sender.
 const SMALL_WAIT: f64 = 0.05;
 /// A settled claim stands until the step below suits with this much to spare, so that senders near the boundary stay alike.
-const HYSTERESIS: f64 = 1.04;
+const HYSTERESIS: f64 = 1.01;
 /// Other traffic that takes all of the air would come between two symbols for this share of their time.
 const WAIT_FOR_LOAD: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct Stopwatch {
     arrivals: Recent<(u16, Time), ARRIVALS_KEPT>,
-    /// The stated airtime of the last symbol.
+    /// The stated airtime of the last symbol, and its frames, each of which may wait.
     symbol: Duration,
+    frames: u8,
     /// Each with its arrival, and its airtime by its own claim.
     unread: Recent<(Mark, Time, Duration), MARKS_KEPT>,
     gaps: Recent<Gap, GAPS_KEPT>,
@@ -82,17 +83,18 @@ struct Estimate {
 }
 
 impl Stopwatch {
-    pub fn hear_symbol(&mut self, now: Time, number: u16, stated: Duration) {
+    /// The symbol came in so many `frames`, each of that `stated` airtime.
+    pub fn hear_symbol(&mut self, now: Time, number: u16, frames: u8, stated: Duration) {
         self.arrivals.push((number, now));
-        self.symbol = stated;
+        (self.symbol, self.frames) = (stated * frames.into(), frames);
         while let Some((mark, at, airtime)) = self.unread.take(|&(_, at, _)| now - at >= REORDERING) {
             self.read(mark, at, airtime);
         }
     }
 
     pub fn hear_mark(&mut self, now: Time, mark: Mark, airtime: Duration) {
-        // The older gaps may be from before the change that the sender has found.
-        if std::mem::replace(&mut self.claim, mark.claim) != mark.claim {
+        // The older gaps may be from before a change that the sender has found. One step only refines a figure.
+        if std::mem::replace(&mut self.claim, mark.claim).0.abs_diff(mark.claim.0) > 1 {
             self.gaps.keep_newest(FEWEST);
         }
         self.unread.push((mark, now, airtime));
@@ -155,7 +157,10 @@ impl Stopwatch {
         }
         windows.extend((sums.gaps >= FEWEST).then_some(sums));
         // A few gaps may be close together by chance.
-        windows.into_iter().map(|it| (it, it.estimate(it.variance().max(sums.variance()), load))).collect()
+        windows
+            .into_iter()
+            .map(|it| (it, it.estimate(it.variance().max(sums.variance()), self.frames.into(), load)))
+            .collect()
     }
 }
 
@@ -175,11 +180,11 @@ impl Sums {
         (self.times_squared - self.products.powi(2) / self.symbols_squared).max(0.0) / (self.gaps - 1) as f64
     }
 
-    fn estimate(&self, variance: f64, load: f64) -> Estimate {
+    fn estimate(&self, variance: f64, frames: f64, load: f64) -> Estimate {
         let (gap, error) = (self.products / self.symbols_squared, (variance / self.symbols_squared).sqrt());
         let factor = gap / (1.0 + WAIT_FOR_LOAD * load);
         let waits = self.waits.max(1) as f64;
-        let (wait, waits_error) = (self.waited / waits, (variance / waits).sqrt());
+        let (wait, waits_error) = (frames * self.waited / waits, frames * (variance / waits).sqrt());
         let (rival, both_errors) = ((wait - (gap - factor)).max(0.0), error.hypot(waits_error));
         let has_rival = rival > FOR_WAITS * waits_error + SMALL_WAIT * factor;
         Estimate {
@@ -259,7 +264,7 @@ mod tests {
             for (at, number, frame) in heard {
                 match frame {
                     Some(mark) => stopwatch.hear_mark(at, mark, MARK.mul_f64(claim.factor())),
-                    None => stopwatch.hear_symbol(at, number, SYMBOL),
+                    None => stopwatch.hear_symbol(at, number, 1, SYMBOL),
                 }
             }
             stopwatch
@@ -289,7 +294,7 @@ mod tests {
     #[test]
     fn listeners_agree_that_a_radio_is_slow_but_not_that_a_sender_which_defers_is() {
         let agreeing = |air: Air| {
-            let verdict = |seed| air.play(seed, 100, Slowness(4), true).verdict(0.0, Slowness::NONE, 3.2);
+            let verdict = |seed| air.play(seed, 150, Slowness(4), true).verdict(0.0, Slowness::NONE, 3.2);
             (0..100).filter(|&seed| verdict(seed) == Some(Slowness(4))).count()
         };
         assert!(agreeing(Air { slowness: 2.0, ..RIGHT }) >= 70);
