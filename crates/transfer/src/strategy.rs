@@ -220,9 +220,6 @@ pub trait Air {
         None
     }
 
-    /// Tells the node that its symbols have come late, as they would from a radio that is slower than stated.
-    fn doubt_rate(&mut self) {}
-
     /// A moment in the next control slot that is open to all, or now if there is none.
     fn next_slot(&mut self) -> Time;
 

@@ -98,25 +98,14 @@ fn nor_one_under_a_cap() {
     assert!(added_loss(&run) < 3.0 && run.report.air.busiest_share.unwrap() <= 0.5, "{:#?}", run.report);
 }
 
-/// The most air that any station was kept busy for, under a cap of a half on a silent channel whose rate then halves.
-fn busiest_after_a_fall(seed: u64) -> f64 {
-    let run = play(seed, "share = 0.5", &[change(60, 0.5, "['shore', 'all']")]);
-    assert!(run.report.violations.is_empty() && seconds(&run) < 1500.0, "{:#?}", run.report);
-    run.report.air.busiest_share.unwrap()
-}
-
-/// The ceiling of the next bug.
-#[test]
-fn a_capped_delivery_goes_on_near_its_cap_when_the_radios_fall_back() {
-    let share = busiest_after_a_fall(1);
-    assert!(share < 0.62, "{share}");
-}
-
 /// An open bug: see journal/bugs/38.2-a-fall-in-the-rate-breaks-a-cap.md.
 #[test]
 #[should_panic(expected = "the cap was broken")]
-fn and_never_over_it() {
-    assert!((1..=6).all(|seed| busiest_after_a_fall(seed) <= 0.5), "the cap was broken");
+fn a_cap_on_a_silent_channel_holds_when_the_radios_fall_back_in_mid_delivery() {
+    for seed in 1..=3 {
+        let run = play(seed, "share = 0.5", &[change(60, 0.5, "['shore', 'all']")]);
+        assert!(run.report.air.busiest_share.unwrap() <= 0.5, "the cap was broken");
+    }
 }
 
 #[test]

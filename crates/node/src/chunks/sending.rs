@@ -197,12 +197,12 @@ impl Sender<'_> {
         is_held.then(|| self.cache.get(self.cx.now, self.out, stream, id))?
     }
 
-    /// Only a schedule's symbols are timed.
+    /// Only a schedule's symbols go in spells.
     fn fate(&mut self, id: SymbolId) -> Fate {
-        if !self.egress.has_control_slots() || id.is_floor {
+        if !self.has_spells || !self.egress.has_control_slots() || id.is_floor {
             return Fate::Sent(None);
         }
-        self.rate.offer(self.cx, id.number, self.has_spells)
+        self.rate.offer(self.cx, id.number)
     }
 
     fn send_mark(&mut self, mark: Option<Mark>) {
@@ -252,10 +252,6 @@ impl Air for Sender<'_> {
 
     fn true_rate(&self) -> Option<u64> {
         self.rate.if_slower()
-    }
-
-    fn doubt_rate(&mut self) {
-        self.rate.doubt(self.cx.now);
     }
 
     fn clear_at(&self) -> Time {

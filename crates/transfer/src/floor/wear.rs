@@ -70,10 +70,6 @@ impl Air for Sparing<'_> {
         self.air.limit()
     }
 
-    fn doubt_rate(&mut self) {
-        self.air.doubt_rate()
-    }
-
     fn true_rate(&self) -> Option<u64> {
         self.air.true_rate()
     }

@@ -62,7 +62,7 @@ impl Belief {
     }
 
     /// The slowest figure that may be true.
-    pub fn feared(&self) -> Slowness {
+    fn feared(&self) -> Slowness {
         self.trial.as_ref().map_or(self.settled, |trial| trial.slowest)
     }
 
@@ -119,13 +119,6 @@ impl Belief {
     /// Call for each symbol that this station sends, and each mark of a neighbour that is as slow.
     pub fn keep(&mut self, now: Time) {
         self.lapses_at = now + LIFETIME;
-    }
-
-    /// Has listeners time this station afresh.
-    pub fn check(&mut self) {
-        if self.trial.is_none() {
-            self.try_out(self.settled, self.settled);
-        }
     }
 
     pub fn review(&mut self, now: Time) {

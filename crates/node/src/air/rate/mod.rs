@@ -1,4 +1,4 @@
-//! Finds out how long this station's symbols truly hold the air, while it sends them in spells or under a cap. A radio may fall
+//! Finds out how long this station's symbols truly hold the air, while it sends them in spells. A radio may fall
 //! back to a lower rate at any time, and symbols that take longer than stated would fill the rests.
 //!
 //! A host cannot see when a frame leaves its radio, so the listeners do the timing.
@@ -9,7 +9,7 @@
 //! - `slowness`: the steps in which the result is told.
 //!
 //! Invariants:
-//! - On a silent channel with no cap, a station says nothing and throws no dice.
+//! - A station that sends no spells, and hears none, says nothing and throws no dice.
 //! - No word makes a station take more air than it would at the stated rate.
 
 mod belief;
@@ -48,8 +48,6 @@ const TO_LEARN: f64 = 2.0;
 const LEARNING_INTERVAL: Duration = seconds(1);
 /// What was timed of a sender is forgotten after this long a silence.
 const SILENCE: Duration = seconds(120);
-/// Under a cap, symbols are timed for this long after one has come late.
-const WATCH: Duration = seconds(60);
 /// A heavier load than this is not allowed for, since any neighbour can claim one.
 const MOST_LOAD: f64 = 0.2;
 /// The operator is told once so many symbols in a row have gone with no objection to their being far too slow, and again this
@@ -64,10 +62,6 @@ pub(crate) struct TrueRate {
     marks: Marks,
     /// The part of a symbol that may be sent, of those that a trial has held back.
     credit: f64,
-    /// Under a cap with no spells: until when symbols are timed although they seem as quick as stated, and when the radio's
-    /// queue should be empty.
-    watched_until: Time,
-    busy_until: Time,
     senders: Recent<Sender, SENDERS_KEPT>,
     judges_at: Time,
     /// The symbols that have gone in a row at a settled figure that is far too slow.
@@ -103,8 +97,6 @@ impl TrueRate {
             belief,
             marks,
             credit: 0.0,
-            watched_until: Time::default(),
-            busy_until: Time::default(),
             senders,
             judges_at,
             slow_symbols: 0,
@@ -129,26 +121,13 @@ impl TrueRate {
         self.senders.retain(|sender| now - sender.marked_at < SILENCE);
     }
 
-    /// A listener has found this station's symbols late.
-    pub fn doubt(&mut self, now: Time) {
-        if self.stated.is_capped() && now >= self.watched_until {
-            self.watched_until = now + WATCH;
-            self.belief.keep(now);
-            self.belief.check();
-        }
-    }
-
-    /// Call for each symbol of a schedule, and say whether it goes in a spell.
-    pub fn offer(&mut self, cx: &Context, number: u16, is_in_a_spell: bool) -> Fate {
-        let (now, is_watched) =
-            (cx.now, cx.now < self.watched_until || self.belief.feared() > Slowness::NONE);
-        match is_in_a_spell {
-            true if self.fits_the_spell() => {}
-            false if !self.stated.is_capped() || !is_watched => return Fate::Sent(None),
-            false if self.fits_the_slots(now) => {}
-            _ => return Fate::HeldBack,
-        }
+    /// Call for each symbol of a spell.
+    pub fn offer(&mut self, cx: &Context, number: u16) -> Fate {
+        let now = cx.now;
         self.belief.keep(now);
+        if !self.fits_the_spell() {
+            return Fate::HeldBack;
+        }
         self.count_a_symbol();
         self.marks.note(now, self.stated.bare_airtime(MAX_DATAGRAM), number);
         let is_in_doubt = self.belief.is_in_doubt(now);
@@ -163,17 +142,6 @@ impl TrueRate {
         self.credit += self.belief.share_of_a_spell();
         let fits = self.credit >= 1.0;
         self.credit = self.credit.fract();
-        fits
-    }
-
-    /// Under a cap each slot has a symbol. Those that the radio cannot keep up with would queue, and go in the cap's rest.
-    fn fits_the_slots(&mut self, now: Time) -> bool {
-        let feared = self.belief.feared();
-        let symbol = feared.of(self.stated).bare_airtime(MAX_DATAGRAM);
-        let fits = feared == Slowness::NONE || self.busy_until <= now + symbol;
-        if fits {
-            self.busy_until = self.busy_until.max(now) + symbol;
-        }
         fits
     }
 

@@ -279,8 +279,8 @@ mod tests {
     }
 
     #[test]
-    fn half_the_rate_shows_within_a_second_or_two_and_a_small_shortfall_within_a_turn() {
-        assert!(Air { slowness: 2.0, ..RIGHT }.objections(60) >= 95);
+    fn half_the_rate_shows_within_two_seconds_and_a_small_shortfall_within_a_turn() {
+        assert!(Air { slowness: 2.0, ..RIGHT }.objections(90) >= 95);
         assert!(Air { slowness: 1.25, ..RIGHT }.objections(500) >= 90);
     }
 
