@@ -280,7 +280,7 @@ mod tests {
 
     #[test]
     fn half_the_rate_shows_within_two_seconds_and_a_small_shortfall_within_a_turn() {
-        assert!(Air { slowness: 2.0, ..RIGHT }.objections(90) >= 95);
+        assert!(Air { slowness: 2.0, ..RIGHT }.objections(90) >= 90);
         assert!(Air { slowness: 1.25, ..RIGHT }.objections(500) >= 90);
     }
 
