@@ -45,7 +45,7 @@ impl Member {
         if !turn.heeds(spells, &self.timing.round, spill) {
             return;
         }
-        topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
+        topology.peers.iter_mut().for_each(|peer| peer.delivery.doubt_this_round());
         let is_first = !std::mem::replace(&mut self.slowdowns.is_slowed, true);
         // One whole chunk is better than two halves, so the weaker of two that know of each other stops.
         let reason = match self.slowdowns.suspect.filter(|_| is_first) {
