@@ -55,10 +55,11 @@ merely slow still delivers. Listeners learn a gap only once the sender has repea
 | 45 MB to 1,000 boats | Release 0.4.0 | Now |
 |---|---|---|
 | An archipelago on physical air | 2,218; 2.2; **27.0** | 2,405; 1.0; 7.6; 42 |
+| The same with seed 503, on the final code | | 2,383; 0.8; 5.8; 40 |
 | Patrols on physical air, seed 502 | | 2,867; 1.7; 9.3; 47 |
 | The archipelago on discs, beside 1% | 1,495; 1.5; **10.3** | 1,475; 1.4; 5.9; 29 |
 
-These were run before symbols could go in halves. The last row may be chance: at 1% a boat has few messages, and hardly any senders defer on discs.
+The others were run before symbols could go in halves, and before the last three changes of [entry 911](911-rival-schedules-rest-together.md). The last row may be chance: at 1% a boat has few messages, and hardly any senders defer on discs.
 A silent channel and links gave the same histories as before, byte for byte, on 30 boats.
 
 ## What is left

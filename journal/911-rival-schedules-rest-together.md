@@ -37,10 +37,10 @@ A cell has the points of loss added in the worst minute; those at the worst boat
 | The second row with no power cuts | | 2.3; 8.3; 41 |
 
 **The storm is chaotic, so one run cannot rank the last three changes.** We kept each for what it did to its own cause. The longer listening removed all 13 early rivals, and that
-episode fell from 3.9 points to 2.5. In that run two periods then met the later storm. With the last two changes, the stations without a rest were at most 17, and rivals stayed 2 to 5 ms apart for two minutes.
+episode fell from 3.9 points to 2.5. In that run two periods then met the later storm. In the last run on one radio, the stations without a rest were at most 17, and rivals stayed 2 to 5 ms apart for two minutes.
 The changes of the second row were not timed apart. Our replay also did more harm before than that of entry 732, which gave 9.5 points, and we do not know why.
 
-With a twentieth of 1,000 boats restarting every half minute under a live shore, the second row gave 1.4 points and 9.3 at the worst boat, for 4.5 and 8.3 on release 0.4.0.
+With a twentieth of 1,000 boats restarting every half minute under a live shore, the second row gave 1.4 points and 9.3 at the worst boat, for 4.5 and 8.3 on release 0.4.0. Its busiest link carried 2.04 copies.
 
 ## What is left
 
