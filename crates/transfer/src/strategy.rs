@@ -61,6 +61,16 @@ pub trait Strategy: Send {
 
     /// At a shore: what the boats have last reported of where they are. It replaces any earlier map.
     fn set_map(&mut self, _map: Arc<[Whereabouts]>) {}
+
+    /// At a shore: whether the whole fleet will keep a schedule that is begun here. That is so if no other station gets releases
+    /// by the backhaul, and no boat's daemon is older than 0.5.0.
+    fn set_leads_the_fleet(&mut self, _leads: bool) {}
+
+    /// The share of the time in which a schedule that began here would send, if it would keep these `spells` and the radio's cap by
+    /// one set of rests.
+    fn duty_with_short_rests(&self, _radio: &Radio, _spells: Spells, _sole: SoleSpells) -> Option<f64> {
+        None
+    }
 }
 
 /// One boat on shore's map.
@@ -112,6 +122,14 @@ pub enum Restraint {
     Pause,
 }
 
+/// The spells that other traffic calls for, as they would be with no cap's rests around them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SoleSpells {
+    pub short: Spells,
+    /// `Some` if every gate within two hops works.
+    pub gated: Option<Spells>,
+}
+
 /// The world as a strategy sees it.
 pub struct Context<'a> {
     pub now: Time,
@@ -120,6 +138,8 @@ pub struct Context<'a> {
     pub radio: Radio,
     /// The spells that a schedule's sender must keep to, while there is other traffic.
     pub spells: Option<Spells>,
+    /// Under a cap: those that would do if they were the only ones.
+    pub sole_spells: Option<SoleSpells>,
     /// The operator's order, if one holds deliveries back. The spells allow for it.
     pub restraint: Option<Restraint>,
     /// Where this boat is, if it has had a fix in the last ten seconds.

@@ -241,6 +241,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         frames: 100,
         overhead: 0,
         duty: Fraction::ONE,
+        short_rests: None,
         has_long_steps: false,
         phase: Some(0),
     };

@@ -87,6 +87,38 @@ fn a_cap_holds_and_does_not_collapse() {
     assert!(report.air.busiest_share.unwrap() <= 0.8);
 }
 
+/// With spells between the cap's own rests, it took over twice as long as in silence.
+#[test]
+fn a_cap_and_other_traffic_share_one_set_of_rests() {
+    let silent = seconds(&deliver("share = 0.5", &[]));
+    for (traffic, most_slowed, most_delay) in
+        [(EVEN.into(), 1.9, 0.08), (EVEN.replace(" }", ", gate = 'every-hop' }"), 1.5, 0.25)]
+    {
+        let report = deliver(&format!("share = 0.5\n{traffic}"), &[]);
+        assert!(seconds(&report) < most_slowed * silent && added_loss(&report) < 2.0, "{silent} {report:#?}");
+        assert!(
+            report.air.busiest_share.unwrap() <= 0.5 && report.other_traffic.unwrap().delay_s < most_delay
+        );
+    }
+}
+
+#[test]
+fn those_rests_keep_the_cap_among_senders_that_defer_to_each_other() {
+    for air in ["propagation = 'physical'\nsense = 1.3", "propagation = 'physical'\nsense = 2", "sense = 2"] {
+        let report = deliver(&format!("share = 0.5\n{air}\n{EVEN}"), &[]);
+        assert!(report.air.busiest_share.unwrap() <= 0.5, "{report:#?}");
+    }
+}
+
+/// Under an order for all the air, stations act as if the traffic had ended.
+#[test]
+fn a_cap_holds_while_its_rests_turn_long_and_short_again_and_under_a_lower_one() {
+    let order = |at, allowance| event(at, "deliveries", &format!("allowance = {allowance}\nfor = '80s'"));
+    let orders = [order("at = '40s'", "'all'"), order("at = '220s'", "{ capped = 30 }")];
+    let report = deliver(&format!("share = 0.5\n{EVEN}"), &orders);
+    assert!(seconds(&report) > 300.0 && report.air.busiest_share.unwrap() <= 0.5, "{report:#?}");
+}
+
 #[test]
 fn a_rollback_does_not_wait_for_the_rests() {
     let report = deliver(RELAYED, &[event("at = '100s'", "rollback", "version = 2")]);

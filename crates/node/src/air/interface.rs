@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Spells, Time, crowd};
-use driftnet_transfer::Restraint;
+use driftnet_transfer::{Restraint, Strategy};
 
 use super::{Class, Egress, InterfaceCounters, timers, yielding::Yielding};
 use crate::{
@@ -85,7 +85,14 @@ impl Interface {
         self.egress.terms().restraint()
     }
 
-    pub fn as_forecast(&self) -> Radio {
+    pub fn as_forecast(&self, strategy: &dyn Strategy) -> Radio {
+        let (radio, spells) =
+            (self.radio, self.spells().and(self.yielding.spells).zip(self.yielding.sole_spells));
+        let duty = spells.and_then(|(spells, sole)| strategy.duty_with_short_rests(&radio, spells, sole));
+        if let Some(duty) = duty.filter(|_| self.restraint() != Some(Restraint::Cap)) {
+            let bits_per_second = (radio.bits_per_second as f64 * duty / radio.duty().get()) as u64;
+            return Radio { bits_per_second, ..radio };
+        }
         self.egress.terms().as_forecast(self.yielding.spells)
     }
 

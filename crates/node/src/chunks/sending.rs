@@ -73,6 +73,7 @@ impl Transfer {
         // A neighbour that is verifying takes only whole symbols, since only those are vouched for.
         interface.egress.sends_halves = interface.may_send_halves() && !vouching.is_asked(now);
         let (spells, restraint) = (interface.spells(), interface.restraint());
+        let sole_spells = spells.and(interface.yielding.sole_spells);
         let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
         let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, stripes, radio: interface.number, now };
@@ -83,6 +84,7 @@ impl Transfer {
                 id,
                 radio,
                 spells,
+                sole_spells,
                 restraint,
                 position,
                 is_wary,

@@ -57,7 +57,10 @@ impl Node {
 
     /// The radios as forecasts should take them, with what other traffic and the operator's order leave of each.
     pub fn radios_as_limited(&self) -> impl Iterator<Item = (RadioNumber, Radio)> {
-        self.interfaces.iter().map(|it| (it.number, it.as_forecast()))
+        self.interfaces
+            .iter()
+            .zip(&self.transfers)
+            .map(|(it, transfer)| (it.number, it.as_forecast(&*transfer.strategy)))
     }
 
     /// Whether the release is built here, or can be built with nothing more from the air.
@@ -138,6 +141,11 @@ impl Node {
     /// Tells the transfer of each radio where the boats are.
     pub fn set_map(&mut self, map: Arc<[Whereabouts]>) {
         self.transfers.iter_mut().for_each(|transfer| transfer.strategy.set_map(map.clone()));
+    }
+
+    /// Says whether no other station gets releases by the backhaul, and no boat's daemon is older than 0.5.0.
+    pub fn set_leads_the_fleet(&mut self, leads: bool) {
+        self.transfers.iter_mut().for_each(|transfer| transfer.strategy.set_leads_the_fleet(leads));
     }
 
     /// Floods a signed missing-report list to the fleet.

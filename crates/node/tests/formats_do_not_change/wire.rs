@@ -36,6 +36,7 @@ fn beacon() -> Beacon {
         frames: 600,
         overhead: 350,
         duty: Fraction::ONE,
+        short_rests: None,
         has_long_steps: false,
         phase: None,
     };
@@ -69,6 +70,13 @@ fn beacon_with_a_change() -> Beacon {
         ..old
     };
     Beacon { schedule: beacon().schedule.map(change), ..beacon() }
+}
+
+fn beacon_with_short_rests() -> Beacon {
+    let short_rests = Some(driftnet_transfer::tdma::ShortRests { period: 83_000, jitter: 10_000 });
+    let shorten =
+        |old: Schedule| Schedule { params: Params { duty: Fraction(96), short_rests, ..old.params }, ..old };
+    Beacon { schedule: beacon().schedule.map(shorten), ..beacon() }
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
@@ -115,6 +123,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("time batch", tdma::Message::TimeBatch { last: 30 }.into()),
         ("timing", tdma::Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }.into()),
         ("beacon", tdma::Message::Beacon(Box::new(beacon())).into()),
+        ("beacon with short rests", tdma::Message::Beacon(Box::new(beacon_with_short_rests())).into()),
         ("beacon with a change", tdma::Message::Beacon(Box::new(beacon_with_a_change())).into()),
         ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
         ("bearing", Message::GradientAdvert(GradientAdvert { hops: 4, missing_list: 0x1234 })),

@@ -193,4 +193,17 @@ impl<S: Strategy> Strategy for Floor<S> {
     fn set_map(&mut self, map: std::sync::Arc<[crate::Whereabouts]>) {
         self.strategy.set_map(map);
     }
+
+    fn set_leads_the_fleet(&mut self, leads: bool) {
+        self.strategy.set_leads_the_fleet(leads);
+    }
+
+    fn duty_with_short_rests(
+        &self,
+        radio: &driftnet_base::Radio,
+        spells: driftnet_base::Spells,
+        sole: crate::SoleSpells,
+    ) -> Option<f64> {
+        self.strategy.duty_with_short_rests(radio, spells, sole)
+    }
 }

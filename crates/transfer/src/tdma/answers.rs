@@ -41,8 +41,18 @@ struct Lot {
 
 impl PaceAnswers {
     /// Answers a sender that asks whether it is late, if the lot falls on this boat. Returns whether it is late.
-    pub fn hear_question(&mut self, cx: &mut Context, timing: &Timing, sender: BoatId, slot: u16) -> bool {
+    /// One that [`overruns`](super::overruns) is told so, even if this question came on time.
+    pub fn hear_question(
+        &mut self,
+        cx: &mut Context,
+        timing: &Timing,
+        sender: BoatId,
+        slot: u16,
+        overruns: bool,
+    ) -> bool {
         let (_, late) = lateness(cx, timing, slot.into());
+        let is_late = late.is_some();
+        let late = late.or(overruns.then_some(1));
         // The next burst waits twice this long for answers.
         let listeners = self.listeners(cx, sender, Duration::from_micros(timing.round.params.delay.into()));
         if crowd::speaks(cx.rng, ANSWERERS, listeners) {
@@ -51,7 +61,7 @@ impl PaceAnswers {
             let a_slot = Duration::from_micros(timing.round.params.frame_time.into());
             self.waiting.push((cx.between(Duration::ZERO, a_slot), answer));
         }
-        late.is_some()
+        is_late
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

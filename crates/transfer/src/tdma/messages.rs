@@ -5,6 +5,7 @@ use std::time::Duration;
 use driftnet_base::{BitSet, BoatId, Fraction, Position, StreamId, XorSet};
 use serde::{Deserialize, Serialize};
 
+use super::params_on_the_wire::Encoded;
 use crate::Protocol;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -238,6 +239,7 @@ impl Schedule {
 
 /// The shape of every round from a moment on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Params {
     /// When the first such round begins, on the schedule's clock.
     pub from: u64,
@@ -253,10 +255,20 @@ pub struct Params {
     pub overhead: u16,
     /// The share of the time in which anything is sent. It is less than one only under a cap.
     pub duty: Fraction,
+    /// `Some` if the cap's rests are frequent enough to serve other traffic too.
+    pub short_rests: Option<ShortRests>,
     /// Whether the election's control slots are long ones.
     pub has_long_steps: bool,
     /// The hops from shore, modulo three, of the senders that the first of these rounds favours.
     pub phase: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShortRests {
+    /// How often a rest begins.
+    pub period: u32,
+    /// How much the time that a symbol takes to arrive varies.
+    pub jitter: u32,
 }
 
 impl Params {

@@ -94,10 +94,12 @@ impl Prober {
         cx: &mut Context,
         earlier: Option<&Timing>,
         has_lone_relay: bool,
+        leads_the_fleet: bool,
     ) -> Option<Timing> {
         let probe = self.probe.take_if(|probe| !probe.poll(cx))?;
-        let timing =
-            probe.finish(cx, self.config, earlier, has_lone_relay).filter(|it| self.believes_pace(cx, it));
+        let timing = probe
+            .finish(cx, self.config, earlier, has_lone_relay, leads_the_fleet)
+            .filter(|it| self.believes_pace(cx, it));
         if timing.is_none() {
             note!(cx, "schedule", "probe_failed");
             self.retry_at = cx.between(timers::PROBE_RETRY.start, timers::PROBE_RETRY.end);

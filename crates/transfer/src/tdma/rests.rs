@@ -12,6 +12,8 @@ use std::ops::Range;
 
 use driftnet_base::Fraction;
 
+use super::{Config, Params};
+
 /// Rounds are laid out in *air time*: the schedule's clock, less all the rests so far. Both are in microseconds.
 #[derive(Clone, Copy)]
 pub(super) struct Rests {
@@ -20,9 +22,16 @@ pub(super) struct Rests {
 }
 
 impl Rests {
+    pub fn of(config: &Config, params: &Params) -> Self {
+        Self::new(
+            params.short_rests.map_or(config.capped_period_ms * 1000, |it| it.period.into()),
+            params.duty,
+        )
+    }
+
     /// With a `duty` of one there are no rests.
-    pub fn new(period_ms: u64, duty: Fraction) -> Self {
-        let period = if duty < Fraction::ONE { period_ms * 1000 } else { 1 };
+    fn new(period: u64, duty: Fraction) -> Self {
+        let period = if duty < Fraction::ONE { period } else { 1 };
         Self { period, spell: ((period as f64 * duty.get()) as u64).max(1) }
     }
 
@@ -54,6 +63,11 @@ impl Rests {
         if self.spell < self.period { clock - clock % self.period } else { 0 }
     }
 
+    /// When the rest of this period begins.
+    pub fn next_rest(self, clock: u64) -> u64 {
+        self.resumed(clock) + self.spell
+    }
+
     /// The rests in a span of the clock.
     pub fn within(self, span: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
         (self.resumed(span.start)..self.resumed(span.end))
@@ -68,7 +82,7 @@ mod tests {
 
     #[test]
     fn air_time_stands_still_in_a_rest() {
-        let rests = Rests::new(1000, Fraction(51));
+        let rests = Rests::new(1_000_000, Fraction(51));
         assert_eq!([100_000, 700_000, 2_050_000].map(|at| rests.air_time(at)), [100_000, 199_999, 450_000]);
         assert_eq!([100_000, 200_000, 450_000].map(|at| rests.clock(at)), [100_000, 1_000_000, 2_050_000]);
         assert_eq!(Vec::from_iter(rests.within(&(50_000..1_100_000))), vec![200_000..1_000_000; 1]);
@@ -76,13 +90,13 @@ mod tests {
 
     #[test]
     fn with_no_cap_it_is_the_clock() {
-        let rests = Rests::new(1000, Fraction::ONE);
+        let rests = Rests::new(1_000_000, Fraction::ONE);
         assert_eq!([rests.air_time(700_001), rests.clock(700_001), rests.in_phase(700_001, 5)], [700_001; 3]);
         assert!(!rests.is_resting(700_001) && rests.within(&(0..5_000_000)).next().is_none());
     }
 
     #[test]
     fn a_new_schedule_can_rest_when_an_earlier_one_does() {
-        assert_eq!(Rests::new(1000, Fraction(51)).in_phase(5_300_000, 77_400_000), 4_400_000);
+        assert_eq!(Rests::new(1_000_000, Fraction(51)).in_phase(5_300_000, 77_400_000), 4_400_000);
     }
 }

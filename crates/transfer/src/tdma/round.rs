@@ -8,7 +8,7 @@
 //! keeps. The open slots let records and reports through. The steps elect the next round's senders. A beacon takes a
 //! latency to arrive, so a few symbols fill the time between one step and the next.
 //!
-//! Under a cap that layout is in air time, which stands still in the [rests](super::rests). They serve as the open slots.
+//! Under a cap that layout is in air time, which stands still in the [rests](super::rests). Long ones serve as the open slots.
 
 use std::ops::Range;
 
@@ -67,7 +67,8 @@ impl Round {
         let steps = steps_that_fit.max(MIN_STEPS).min(usual_steps);
         let body = u32::from(params.frames).saturating_sub(between_steps * steps).max(between_steps + 1);
         let runs = (f64::from(body) * frame as f64 / (config.open_slot_every_ms as f64 * 1000.0)).ceil();
-        let parts = if params.has_rests() { 1 } else { body.min(runs as u32) };
+        let parts =
+            if params.has_rests() && params.short_rests.is_none() { 1 } else { body.min(runs as u32) };
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
         // Where latency leaves fewer steps, each has more to say.
         let are_long = params.has_long_steps || steps < usual_steps;
@@ -85,7 +86,7 @@ impl Round {
         }
         let (slots, first_step) = (body + between_steps * steps, parts as usize - 1);
         let air = start..start + u64::from(slots) * frame + silent;
-        let rests = Rests::new(config.capped_period_ms, params.duty);
+        let rests = Rests::of(config, &params);
         let span = rests.clock(air.start)..rests.clock(air.end);
         Self { span, params, slots, rests, air, control, first_step, guard: config.guard_us }
     }
@@ -113,6 +114,11 @@ impl Round {
         slots.extend(rests.filter(|rest| !rest.is_empty()));
         slots.sort_by_key(|slot| slot.start);
         slots.into_iter()
+    }
+
+    /// Whether one of those is a [short rest](super::short_rests).
+    pub(super) fn is_a_short_rest(&self, slot: &Range<u64>) -> bool {
+        self.params.short_rests.is_some() && slot.start == self.rests.next_rest(slot.start) + self.guard
     }
 
     /// When it is safe to speak in each step of the election.
@@ -156,6 +162,11 @@ impl Round {
     pub fn since_rest(&self, slot: u32) -> u32 {
         let rest = self.rests.resumed(self.slot(slot).0).saturating_sub(1);
         slot.saturating_sub(if rest > self.span.start { self.slot_at(rest) } else { 0 })
+    }
+
+    /// The slots that follow this one before the next rest.
+    pub(super) fn until_rest(&self, slot: u32) -> u32 {
+        self.slot_at(self.rests.next_rest(self.slot(slot).0)).saturating_sub(slot + 1)
     }
 
     /// The number of the symbol that a slot carries. It counts on from round to round, so no listener is sent the same

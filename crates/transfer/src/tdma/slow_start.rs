@@ -3,7 +3,7 @@
 //! senders burst in the same slots. A turn goes back to that when a listener says that a symbol came late, and gives up
 //! after a few tries. So a lost message costs time, and never much air.
 
-use super::{Params, Schedule, round::Round, timers};
+use super::{Params, Schedule, round::Round, short_rests::Grid, timers};
 
 /// The bursts of this many senders fit between the start of one burst and the next.
 const SENDERS: u32 = 3;
@@ -23,23 +23,37 @@ pub(super) struct SlowStart {
     answered_at: u64,
 }
 
-/// How many slots late a frame is if it has waited for another sender. The upper limit is half of a radio's queue.
+/// How many slots late a frame is if it has waited for another sender. A spell that two share ends late by its own length.
 pub(super) fn late_slots(params: &Params) -> u32 {
+    deferred_slots(params).min(spell_slots(params).saturating_sub(1) / 2).max(1)
+}
+
+/// The upper limit is half of a radio's queue.
+fn deferred_slots(params: &Params) -> u32 {
     (timers::DEFERRED_US / params.frame_time).clamp(1, 32)
+}
+
+fn spell_slots(params: &Params) -> u32 {
+    Grid::of(params).map_or(u32::MAX, |grid| grid.slots(params.frame_time))
 }
 
 impl SlowStart {
     /// A burst that takes turns with another ends late by its own length, of which jitter may hide some.
     pub fn new(Schedule { params, latency, .. }: &Schedule) -> Self {
         let jitter = params.delay.saturating_sub(*latency).min(4 * timers::DEFERRED_US) / params.frame_time;
-        let burst = late_slots(params) * 5 / 4 + ASKS + jitter;
+        let burst = (deferred_slots(params) * 5 / 4 + ASKS + jitter).min(spell_slots(params));
         Self {
             is_over: false,
             burst,
             left: 0,
-            tries: if jitter > late_slots(params) { TRIES / 2 } else { TRIES },
+            tries: if jitter > deferred_slots(params) { TRIES / 2 } else { TRIES },
             answered_at: 0,
         }
+    }
+
+    /// Begins again with all of its tries.
+    pub fn start_afresh(&mut self) {
+        (self.is_over, self.left, self.tries) = (false, 0, TRIES);
     }
 
     pub fn start_again(&mut self) {

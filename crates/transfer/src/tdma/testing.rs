@@ -23,6 +23,7 @@ pub const PARAMS: Params = Params {
     frames: 400,
     overhead: 0,
     duty: Fraction::ONE,
+    short_rests: None,
     has_long_steps: false,
     phase: None,
 };
@@ -134,6 +135,7 @@ impl World {
             id: *id,
             radio: *radio,
             spells: *spells,
+            sole_spells: None,
             restraint: *restraint,
             position: None,
             is_wary: *is_wary,

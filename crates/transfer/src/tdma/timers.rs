@@ -128,6 +128,23 @@ pub(super) const MAX_PULL_DEBT: Duration = seconds(60);
 
 /// A frame that is this late has waited for another sender, and not for a little talk.
 pub(super) const DEFERRED_US: u32 = 26_000;
+/// Between short rests a spell must be this long for listeners to tell that two senders share it.
+pub(super) const SHOWS_A_RIVAL: Duration = millis(24);
+/// Short rests allow for spells that end this much later at one station than at another, besides a quarter of the jitter. Clocks
+/// differ, and each sender may overrun by what is tolerated.
+pub(super) const SKEW: Duration = Duration::from_micros(4500);
+/// However short the period, a spell may overrun by this much on average, since symbols wait behind other traffic.
+pub(super) const TOLERATED_OVERRUN_US: f64 = 2000.0;
+/// A listener speaks up unasked once a turn has overrun by this much more than is tolerated.
+pub(super) const OVERRUN_LIMIT_US: f64 = 36_000.0;
+/// The jitter that a forecast assumes.
+pub(super) const USUAL_JITTER: Duration = millis(10);
+/// The spells that a coordinator chooses among differ by at least this.
+pub(super) const SPELL_STEP: Duration = millis(3);
+/// With no gates, a longer spell than this would drown a message's every try.
+pub(super) const LONGEST_SHORT_SPELL: Duration = millis(60);
+/// Short rests begin at least this often, which suits gates and the least cap.
+pub(super) const LONGEST_SHORT_PERIOD: Duration = millis(500);
 /// How long the share of the rests that pulled symbols may take can be saved up.
 pub(super) const TOLERATED_INTRUSION_BURST: Duration = seconds(2);
 /// An intrusion counts for this long, by when the next rest has shown whether it goes on.

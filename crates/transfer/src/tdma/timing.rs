@@ -265,7 +265,8 @@ impl Timing {
         // Rounds that fitted a pause's spells would carry next to nothing, and would take minutes to shorten again.
         let awaits_the_end_of_a_pause = self.is_paused && self.has_run_unpaused;
         let may_change = |new: &Params| {
-            let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
+            let is_urgent =
+                air(new) > air(&self.schedule.params) * URGENT || new.duty != self.schedule.params.duty;
             let is_due = age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE };
             self.schedule.next.is_none() && (is_due || air(new) * FAR_TOO_LONG < air(&self.schedule.params))
         };
@@ -344,8 +345,14 @@ impl Timing {
         steps.pop();
         // The rests between steps are open too. An election can take half a minute, and all that waited for it would go
         // at once.
-        let is_reserved =
-            |slot: &&Range<u64>| steps.iter().any(|step| step.start <= slot.end && slot.start <= step.end);
+        // Short rests are not, since the cap has little to spare for talk in them.
+        let is_a_short_rest = |slot: &Range<u64>| {
+            let round = next.as_ref().filter(|next| slot.start >= next.span.start).unwrap_or(&self.round);
+            round.is_a_short_rest(slot)
+        };
+        let is_reserved = |slot: &&Range<u64>| {
+            steps.iter().any(|step| step.start <= slot.end && slot.start <= step.end) || is_a_short_rest(slot)
+        };
         ControlSlots {
             slots: to_come.iter().map(|slot| local(slot.start)..local(slot.end)).collect(),
             reserved: to_come.iter().filter(is_reserved).map(|slot| local(slot.start)).collect(),

@@ -19,17 +19,20 @@ const FOR_RETRIES: f64 = 0.02;
 const LEAST_RESTS: f64 = 0.12;
 /// Rests beside relayed messages are at least long enough for these to cross three hops.
 const LEAST_RELAYED_RESTS: f64 = 0.29;
+/// Under a cap a gate holds traffic for no longer than the cap lets a spell last, or this share of the time.
+const LEAST_UNDER_A_CAP: f64 = 0.25;
 /// The part of each rest that shore's host has to itself beside relayed messages.
 const FOR_SHORE: f64 = 0.07;
 /// A gate shuts about this long before the end of the rest that it is told of.
 const LAST_CALL: Duration = millis(5);
 
-/// There are none under a cap, or if a symbol is too long for them.
+/// There are none if a symbol is too long for them.
 pub(super) fn spells(radio: &Radio, load: f64, is_relayed: bool) -> Option<Spells> {
     let (density, least) =
         if is_relayed { (RELAYED_DENSITY, LEAST_RELAYED_RESTS) } else { (DENSITY, LEAST_RESTS) };
     let share = 1.0 - (load / density + FOR_RETRIES).max(least);
-    Spells::gated(timers::LONG_PERIOD, share, radio.bare_airtime(MAX_DATAGRAM)).filter(|_| !radio.is_capped())
+    let within_a_cap = radio.duty().get().max(LEAST_UNDER_A_CAP);
+    Spells::gated(timers::LONG_PERIOD, share.min(within_a_cap), radio.bare_airtime(MAX_DATAGRAM))
 }
 
 /// The part of the `rests` in which a host sends, beside relayed messages. Half of those start at shore, whose host is hidden

@@ -22,6 +22,7 @@ mod timers;
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd};
+use driftnet_transfer::SoleSpells;
 use serde::{Deserialize, Serialize};
 
 pub use self::sensor::InterfaceCounters;
@@ -82,6 +83,7 @@ pub(crate) struct Yielding {
     /// What the last review decided.
     gates: Gates,
     pub spells: Option<Spells>,
+    pub sole_spells: Option<SoleSpells>,
     /// The long spells that stations within two hops may be sending.
     gated_spells: Option<Spells>,
     /// Whether halves pay beside this traffic, and whether the spells have room for them and every neighbour says so too.
@@ -129,6 +131,7 @@ impl Yielding {
             review_at: Time::default(),
             gates: Gates::None,
             spells: None,
+            sole_spells: None,
             gated_spells: None,
             takes_halves: false,
             all_take_halves: false,
@@ -264,7 +267,7 @@ impl Yielding {
             Some(Gates::Own | Gates::AllInRange) => Gates::AllInRange,
         };
         let Some(heaviest) = self.sightings.heaviest() else {
-            (self.spells, self.gated_spells) = (None, None);
+            (self.spells, self.sole_spells, self.gated_spells) = (None, None, None);
             (self.takes_halves, self.all_take_halves) = (false, false);
             return self.status = YieldStatus { own_load, ..NOT_YIELDING };
         };
@@ -281,7 +284,11 @@ impl Yielding {
         self.gated_spells =
             gated::spells(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
-        let short = policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest());
+        let short_for = |radio| policy::short(&radio, load, relayed.is_some(), self.sightings.longest());
+        let sole = SoleSpells { short: short_for(Radio { share: 1.0, ..self.radio }), gated: long };
+        self.sole_spells = self.radio.is_capped().then_some(sole);
+        // Under a cap only the schedule's own rests can match the gates.
+        let (short, long) = (short_for(self.radio), long.filter(|_| !self.radio.is_capped()));
         // Relayed traffic is heavy only near shore, and halves would slow all the rest.
         let halved =
             halves::spells(short, &self.radio, load, self.sightings.longest()).filter(|_| relayed.is_none());

@@ -267,6 +267,7 @@ impl Bench {
             frames: 400,
             overhead: 0,
             duty: Fraction::ONE,
+            short_rests: None,
             has_long_steps: false,
             phase: None,
         };
