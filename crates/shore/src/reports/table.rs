@@ -474,6 +474,13 @@ impl ReportTable {
         .collect()
     }
 
+    /// Whether some boats have reported lately, and none of them has named an older `daemon`.
+    pub(crate) fn all_run_at_least(&self, daemon: [u8; 3], now: Time) -> bool {
+        let mut lately = self.rows.values().filter(|row| now - row.heard_at < LATELY).peekable();
+        let is_older = |named: [u8; 3]| named != [0; 3] && named < daemon;
+        lately.peek().is_some() && !lately.any(|row| is_older(row.report.diagnosis.daemon))
+    }
+
     pub fn heard(&self, boat: BoatId, now: Time) -> Heard {
         match self.silence(boat, now) {
             Some(silence) if silence < LATELY => Heard::Lately,

@@ -16,6 +16,9 @@ use crate::{
     timers::{DISK_TIMEOUT, JUDGE_INTERVAL, MAP_INTERVAL},
 };
 
+/// The first release of Driftnet whose boats can keep any schedule that this shore begins.
+const FIRST_WITH_SHORT_RESTS: [u8; 3] = [0, 5, 0];
+
 impl Shore {
     /// Shore takes one step at a time, and only when all that it did before has taken effect. But a disk that hangs holds
     /// up neither judging nor a rollback.
@@ -27,7 +30,12 @@ impl Shore {
         let cx = &mut self.cx;
         if cx.now >= self.map_at {
             self.map_at = cx.now + MAP_INTERVAL;
-            cx.node.set_map(self.tracks[TrackName::DEFAULT].reports.map(cx.now));
+            let reports = &self.tracks[TrackName::DEFAULT].reports;
+            cx.node.set_map(reports.map(cx.now));
+            let is_the_only_source = self.cluster.is_none() && cx.backhaul.peers().next().is_none();
+            cx.node.set_leads_the_fleet(
+                is_the_only_source && reports.all_run_at_least(FIRST_WITH_SHORT_RESTS, cx.now),
+            );
         }
         cx.saving_since = cx.node.is_saving().then(|| cx.saving_since.unwrap_or(cx.now));
         match cx.saving_since {
