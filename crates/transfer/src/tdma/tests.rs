@@ -311,7 +311,7 @@ fn a_probe_takes_an_earlier_schedules_latency_only_if_symbols_may_have_held_up_i
         prober.cached.note(world.now, told);
         prober.start(&world.cx(), NEIGHBOUR, SCHEDULE.stream.chunk(0));
         loop {
-            if let Some(timing) = prober.poll(&mut world.cx(), None, false) {
+            if let Some(timing) = prober.poll(&mut world.cx(), None, false, false) {
                 return timing.schedule.latency;
             }
             world.now += millis(42);
@@ -339,7 +339,7 @@ fn latency_found(bits_per_second: u64, one_way: Duration, held: Duration) -> Opt
     prober.start(&world.cx(), asker, SCHEDULE.stream.chunk(0));
     let (mut air_is_free, mut answers) = (world.now + millis(300), Vec::new());
     while prober.needs_quiet(world.now) {
-        if let Some(timing) = prober.poll(&mut world.cx(), None, false) {
+        if let Some(timing) = prober.poll(&mut world.cx(), None, false, false) {
             return Some(Duration::from_micros(timing.schedule.latency.into()));
         }
         for payload in std::mem::take(&mut world.air.0) {
