@@ -34,8 +34,8 @@ MODEL_BYTES = 1_500_000
 class ChannelFleet(PackagedFleet):
     """Each station broadcasts to an antenna of its own, which passes the frames to those beside it."""
 
-    def __init__(self, home: Path, program: Path, line: list[str]) -> None:
-        super().__init__(home, program, line)
+    def __init__(self, home: Path, program: Path, line: list[str], rate: str = "2Mbps") -> None:
+        super().__init__(home, program, line, rate)
         self.lengths: dict[str, Counter[int]] = {station: Counter() for station in line}
         for station in line:
             threading.Thread(target=self.carry, args=[station], daemon=True).start()

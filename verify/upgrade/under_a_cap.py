@@ -7,46 +7,23 @@ short rests, and must take the new program by radio all the same.
 
 import json
 import platform
-import random
 import subprocess
 import sys
 import tempfile
 import threading
-import time
 from pathlib import Path
 
-from at_sea import PackagedFleet, assert_none_stopped, roll_back, upgrade, wait_for_program
-from stations import FIRST_PORT, Fleet, enter_own_network, wait_until
+from at_sea import assert_none_stopped, release, roll_back, upgrade, wait_for_program
+from halves import ChannelFleet, count_control
+from stations import Fleet, enter_own_network, wait_until
 
 BOATS = ["auk", "brant"]
 CAP = 0.5
-MODEL_BYTES = 4_000_000
-MODEL_LIMIT_S = 600
 
 
-class CappedFleet(PackagedFleet):
+class CappedFleet(ChannelFleet):
     def configure(self, station: str, more: str) -> None:
-        port = FIRST_PORT + self.line.index(station)
-        counters = "" if station == "shore" else 'counters = "../counters"\n'
-        (self.home / station / "driftnet.toml").write_text(
-            f'[radio]\nkind = "channel"\nrate = "{self.rate}"\nshare = {CAP}\nbind = "127.0.0.1:{port}"\n'
-            f'neighbours = ["127.0.0.1:{port - 1}", "127.0.0.1:{port + 1}"]\n{counters}{more}'
-        )
-
-    def write_model(self, version: int, score: float = 0.95) -> None:
-        super().write_model(version, score)
-        head = self.home / f"model{version}/weights/head"
-        head.write_bytes(random.Random(version).randbytes(MODEL_BYTES))
-
-
-def count_heartbeats(home: Path) -> None:
-    """Each boat's host seems to send ten messages a second, which go one hop."""
-    start = time.monotonic()
-    while True:
-        frames = int(10 * (time.monotonic() - start))
-        (home / "counters.new").write_text(f"{frames} {frames * 200} 0 0")
-        (home / "counters.new").replace(home / "counters")
-        time.sleep(0.2)
+        super().configure(station, f"share = {CAP}\n{more}")
 
 
 def foretold_share(fleet: Fleet) -> float | None:
@@ -55,16 +32,8 @@ def foretold_share(fleet: Fleet) -> float | None:
     return None if radio is None else float(radio["share"])
 
 
-def release(fleet: Fleet, version: int, *boats: str) -> None:
-    fleet.publish(version)
-    stage = f"stage {version} --percent 100"
-    wait_until("shore stages it", lambda: fleet.attempt("shore", stage).returncode == 0)
-    took = fleet.wait_loaded(version, *boats, limit_s=MODEL_LIMIT_S)
-    print(f"{', '.join(boats)} took version {version} in {took:.0f} s", flush=True)
-
-
 def check(home: Path, released: Path, new: Path) -> None:
-    threading.Thread(target=count_heartbeats, args=[home], daemon=True).start()
+    threading.Thread(target=count_control, args=[home], daemon=True).start()
     fleet = CappedFleet(home, released, ["shore", *BOATS], rate="11Mbps")
     key = json.loads(fleet.run(".", "new-track driftnet --fleet fleet --json"))["key"]
     (home / key).rename(home / "program.key")
