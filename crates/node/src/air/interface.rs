@@ -5,10 +5,10 @@ use std::time::Duration;
 use driftnet_base::{BoatId, Neighbours, Radio, RadioNumber, Spells, Time, crowd};
 use driftnet_transfer::{Restraint, Strategy};
 
-use super::{Class, Egress, InterfaceCounters, timers, yielding::Yielding};
+use super::{Class, Egress, InterfaceCounters, TrueRate, timers, yielding::Yielding};
 use crate::{
     context::Context,
-    wire::{Frame, Message},
+    wire::{Frame, Message, RateWord},
 };
 
 /// The bytes in a usual hello, with its greetings.
@@ -25,6 +25,7 @@ pub(crate) struct Interface {
     pub heard_at: Option<Time>,
     pub strays: u64,
     pub yielding: Yielding,
+    pub rate: TrueRate,
     sweep_at: Time,
 }
 
@@ -39,6 +40,7 @@ impl Interface {
             heard_at: None,
             strays: 0,
             yielding: Yielding::new(cx.now, radio),
+            rate: TrueRate::new(number, radio),
             sweep_at: cx.now,
         }
     }
@@ -52,6 +54,7 @@ impl Interface {
         if cx.now >= self.sweep_at {
             self.sweep_at = cx.now + timers::SWEEP_INTERVAL;
             self.neighbours.forget_the_silent(cx.now, self.hellos_apart(cx), self.egress.has_control_slots());
+            self.rate.review(cx.now);
             self.yielding.forget_all_but(&self.neighbours);
             self.egress.set_crowd(cx.now, self.neighbours.crowd());
         }
@@ -60,6 +63,9 @@ impl Interface {
     }
 
     fn poll_yielding(&mut self, cx: &mut Context) {
+        if self.yielding.set_radio(self.rate.radio()) {
+            self.egress.set_rate(self.rate.radio().bits_per_second);
+        }
         if self.yielding.review(cx, self.neighbours.crowd()) {
             self.egress.leave_room(self.yielding.status.share);
             self.egress.enclosure = self.yielding.word(cx.now);
@@ -89,7 +95,9 @@ impl Interface {
         let (radio, spells) =
             (self.radio, self.spells().and(self.yielding.spells).zip(self.yielding.sole_spells));
         let duty = spells.and_then(|(spells, sole)| strategy.duty_with_short_rests(&radio, spells, sole));
-        if let Some(duty) = duty.filter(|_| self.restraint() != Some(Restraint::Cap)) {
+        if let Some(duty) =
+            duty.filter(|_| self.restraint() != Some(Restraint::Cap) && self.rate.if_slower().is_none())
+        {
             let bits_per_second = (radio.bits_per_second as f64 * duty / radio.duty().get()) as u64;
             return Radio { bits_per_second, ..radio };
         }
@@ -122,6 +130,13 @@ impl Interface {
             self.yielding.hear(cx.now, frame.sender, messages);
         }
         self.egress.set_crowd(cx.now, self.neighbours.crowd());
+    }
+
+    pub fn hear_of_rate(&mut self, cx: &mut Context, from: BoatId, word: RateWord) {
+        if let Some(answer) = self.rate.hear(cx, &self.neighbours, self.yielding.status.own_load, from, word)
+        {
+            self.send(cx, Class::Control, None, &[answer]);
+        }
     }
 
     pub fn send(&mut self, cx: &mut Context, class: Class, to: Option<BoatId>, messages: &[Message]) {

@@ -17,11 +17,13 @@ mod interfaces;
 mod last_resort;
 mod limit;
 mod paced;
+mod rate;
 mod shares;
 mod timers;
 mod turn;
 mod yielding;
 
+pub(crate) use self::rate::{Fate, TrueRate};
 pub use self::yielding::{InterfaceCounters, OtherTraffic, YieldStatus};
 pub(crate) use self::{
     egress::Egress,

@@ -12,10 +12,10 @@ use driftnet_transfer::{
 
 use super::{ChunkTable, encode_cache::EncodeCache, pairs::Pairs, stripes::Stripes, vouching::Vouching};
 use crate::{
-    air::{Class, Egress, Interface},
+    air::{Class, Egress, Fate, Interface, TrueRate},
     context::Context,
     output::{Event, Outputs},
-    wire::Message,
+    wire::{Mark, Message, RateWord},
 };
 
 /// There is one for each radio.
@@ -74,8 +74,9 @@ impl Transfer {
         interface.egress.sends_halves = interface.may_send_halves() && !vouching.is_asked(now);
         let (spells, restraint) = (interface.spells(), interface.restraint());
         let sole_spells = spells.and(interface.yielding.sole_spells);
-        let Interface { radio, ref neighbours, ref mut egress, .. } = *interface;
-        let mut air = Sender { cx, egress, out, table, cache, vouching, sent: Vec::new() };
+        let Interface { radio, ref neighbours, ref mut egress, ref mut rate, .. } = *interface;
+        let has_spells = spells.is_some();
+        let mut air = Sender { cx, egress, rate, has_spells, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableView { table, stripes, radio: interface.number, now };
         call(
             &mut **strategy,
@@ -100,6 +101,7 @@ impl Transfer {
         if strategy.take_suspicion() {
             cx.prover.turn_wary(now);
         }
+        strategy.take_slow_rate().into_iter().for_each(|rate| interface.rate.note_finding(rate));
         if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
             let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second);
             out.event(Event::SlowerThanRate { boat: provider, measured_bps, configured_bps });
@@ -181,6 +183,8 @@ impl transfer::Chunks for TableView<'_> {
 struct Sender<'a> {
     cx: &'a mut Context,
     egress: &'a mut Egress,
+    rate: &'a mut TrueRate,
+    has_spells: bool,
     out: &'a mut Outputs,
     table: &'a ChunkTable,
     cache: &'a mut EncodeCache,
@@ -193,6 +197,20 @@ impl Sender<'_> {
         let stream = self.table.streams.get(&id.chunk.stream).filter(|_| self.table.is_serving)?;
         let is_held = id.xor.with(id.chunk.number).all(|number| stream.state.have.contains(number));
         is_held.then(|| self.cache.get(self.cx.now, self.out, stream, id))?
+    }
+
+    /// Only a schedule's symbols go in spells.
+    fn fate(&mut self, id: SymbolId) -> Fate {
+        if !self.has_spells || !self.egress.has_control_slots() || id.is_floor {
+            return Fate::Sent(None);
+        }
+        self.rate.offer(self.cx, id.number)
+    }
+
+    fn send_mark(&mut self, mark: Option<Mark>) {
+        if let Some(mark) = mark {
+            self.egress.send(self.cx, Class::Control, None, &[Message::Rate(RateWord::Mark(mark))]);
+        }
     }
 }
 
@@ -211,9 +229,14 @@ impl Air for Sender<'_> {
         let voucher = self.vouching.voucher_before(self.cx.now, self.cache, to, id);
         if let Some(voucher) = &voucher {
             self.egress.send(self.cx, Class::Control, to, std::slice::from_ref(voucher));
+            self.rate.break_chain();
         }
-        self.egress.send_symbol(self.cx, to, id.chunk, &symbol, id.is_floor);
-        self.sent.push(id.chunk);
+        if let Fate::Sent(mark) = self.fate(id) {
+            self.send_mark(mark.filter(|it| it.is_ahead));
+            self.egress.send_symbol(self.cx, to, id.chunk, &symbol, id.is_floor);
+            self.send_mark(mark.filter(|it| !it.is_ahead));
+            self.sent.push(id.chunk);
+        }
         1 + u32::from(voucher.is_some())
     }
 
@@ -227,6 +250,10 @@ impl Air for Sender<'_> {
 
     fn limit(&self) -> f64 {
         self.egress.limit()
+    }
+
+    fn true_rate(&self) -> Option<u64> {
+        self.rate.if_slower()
     }
 
     fn clear_at(&self) -> Time {

@@ -160,6 +160,11 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
         ("pause", tdma::Message::Pause.into()),
         (
+            "spill",
+            tdma::Message::Spill(tdma::Spill { sender: TO, since: 400, late: 8000, spells: (21_551, 2) })
+                .into(),
+        ),
+        (
             "timetable",
             tdma::Message::Timetable(tdma::Timetable {
                 tag: 7,
@@ -247,6 +252,17 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("pause", Message::Pause("pause".into())),
         ("in_hand", Message::InHand(Some(Version(300)), vec![("sonar".parse().unwrap(), Version(2))])),
         ("postscript", Message::Postscript("postscript".into())),
+        (
+            "rate_mark",
+            Message::Rate(RateWord::Mark(Mark {
+                number: 300,
+                is_ahead: false,
+                chained: 0b1010,
+                claim: Slowness(4),
+                is_on_trial: true,
+            })),
+        ),
+        ("rate_timed", Message::Rate(RateWord::Timed { to: BoatId(300), slowness: Slowness(2) })),
     ]
 }
 

@@ -59,7 +59,8 @@ impl Chooser {
     /// Call before each round. A station between two schedules is busy in the spells of both, and wall clocks are too rough to
     /// align short rests. So only a station that [`leads_the_fleet`](crate::Strategy::set_leads_the_fleet) may have them.
     pub fn review(&mut self, cx: &Context, leads_the_fleet: bool) {
-        self.sole = cx.sole_spells.filter(|_| leads_the_fleet && cx.restraint.is_none());
+        let fills_its_slots = cx.restraint.is_none() && cx.air.true_rate().is_none();
+        self.sole = cx.sole_spells.filter(|_| leads_the_fleet && fills_its_slots);
     }
 
     /// The quickest short rests for slots this long, if they are safe and beat long ones.

@@ -21,7 +21,9 @@ mod timers;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd};
+use driftnet_base::{
+    BoatId, LEAST_SHARE, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd,
+};
 use driftnet_transfer::SoleSpells;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,8 @@ const TELLINGS: u8 = 3;
 const TELLERS: f64 = 3.0;
 /// For short spells a load is rounded up to a multiple of this, since their period changes with it. That of long ones does not.
 const PERCENT_STEP: u8 = 2;
+/// The period of short spells grows by this share for each further stated time that a symbol takes.
+const LONGER_FOR_SLOWNESS: f64 = 0.045;
 
 /// What the config says of other traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -72,7 +76,9 @@ pub struct YieldStatus {
 }
 
 pub(crate) struct Yielding {
+    /// The radio at its true rate, and at the stated one. Hosts tell each other their loads by the stated one, which all know.
     radio: Radio,
+    as_stated: Radio,
     pub stated: OtherTraffic,
     sensor: Sensor,
     reading: Reading,
@@ -122,6 +128,7 @@ impl Yielding {
     pub fn new(now: Time, radio: Radio) -> Self {
         Self {
             radio,
+            as_stated: radio,
             stated: OtherTraffic::Sensed,
             sensor: Sensor::default(),
             reading: Reading::default(),
@@ -143,6 +150,15 @@ impl Yielding {
     /// On links no sender is hidden, and a short queue is all that other traffic needs.
     fn is_off(&self) -> bool {
         self.radio.kind == RadioKind::Links || self.stated == OtherTraffic::Absent
+    }
+
+    /// Takes the radio at its true rate. Returns whether that has changed.
+    pub(super) fn set_radio(&mut self, radio: Radio) -> bool {
+        let has_changed = std::mem::replace(&mut self.radio, radio) != radio;
+        if has_changed {
+            self.review_at = Time::default();
+        }
+        has_changed
     }
 
     /// Driftnet's last frame was `heard_at` that time.
@@ -219,14 +235,15 @@ impl Yielding {
         }
         self.review_at = cx.now + timers::REVIEW_INTERVAL;
         let (before, had_gates) = (self.status, self.gates);
-        self.reading = self.sensor.read(cx.now, &self.radio, crowd, self.reading.is_steady);
+        self.reading = self.sensor.read(cx.now, &self.as_stated, crowd, self.reading.is_steady);
         let own_load = self.look_around(cx);
         self.choose_spells(cx.now, cx.id, own_load);
         let status = self.status;
         let is_stricter = status.witness.is_some()
             && (before.witness.is_none()
                 || status.is_relayed && !before.is_relayed
-                || status.long_spells && status.share < before.share
+                // Until the neighbours have the same period, their spells fall in this station's rests.
+                || status.share < before.share
                 || self.gates < had_gates);
         if is_stricter {
             let is_own = before.witness.is_none() && status.witness == Some(cx.id)
@@ -243,7 +260,9 @@ impl Yielding {
     fn look_around(&mut self, cx: &Context) -> f64 {
         let Reading { sent, received, length, is_steady, may_be_steady, is_relayed } = self.reading;
         let stated = if let OtherTraffic::Load(load) = self.stated { Some(load) } else { None };
-        let load = (sent + self.hosts.load().max(received)).max(stated.unwrap_or(0.0)).min(1.0);
+        let load = ((sent + self.hosts.load().max(received)) * self.slowness(length))
+            .max(stated.unwrap_or(0.0))
+            .min(1.0);
         if self.is_off() {
             self.sightings = Sightings::default();
         } else if is_steady || stated.is_some() {
@@ -256,6 +275,20 @@ impl Yielding {
         }
         self.sightings.keep_the_best(cx.now);
         load
+    }
+
+    /// How many times longer than stated a frame of so many bytes holds the air.
+    fn slowness(&self, length: usize) -> f64 {
+        self.radio.bare_airtime(length).div_duration_f64(self.as_stated.bare_airtime(length))
+    }
+
+    /// Other traffic's tries are no further apart on a radio that has fallen back, so more of them meet one long symbol.
+    fn with_longer_rests(&self, spells: Spells) -> Spells {
+        let longer = spells.period.mul_f64(LONGER_FOR_SLOWNESS * (self.slowness(MAX_DATAGRAM) - 1.0));
+        Spells {
+            period: (spells.period + longer).min(spells.length().div_f64(LEAST_SHARE).max(spells.period)),
+            ..spells
+        }
     }
 
     fn choose_spells(&mut self, now: Time, id: BoatId, own_load: f64) {
@@ -284,11 +317,13 @@ impl Yielding {
         self.gated_spells =
             gated::spells(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
-        let short_for = |radio| policy::short(&radio, load, relayed.is_some(), self.sightings.longest());
+        let short_for = |radio| {
+            self.with_longer_rests(policy::short(&radio, load, relayed.is_some(), self.sightings.longest()))
+        };
         let sole = SoleSpells { short: short_for(Radio { share: 1.0, ..self.radio }), gated: long };
-        self.sole_spells = self.radio.is_capped().then_some(sole);
         // Under a cap only the schedule's own rests can match the gates.
         let (short, long) = (short_for(self.radio), long.filter(|_| !self.radio.is_capped()));
+        self.sole_spells = self.radio.is_capped().then_some(sole);
         // Relayed traffic is heavy only near shore, and halves would slow all the rest.
         let halved =
             halves::spells(short, &self.radio, load, self.sightings.longest()).filter(|_| relayed.is_none());

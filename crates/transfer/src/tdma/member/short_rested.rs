@@ -19,7 +19,9 @@ const TELLERS: f64 = 2.0;
 impl Member {
     /// Lets the member `act`. Short rests take the place of spells, so between them it acts as it would on a silent channel.
     pub fn act(&mut self, cx: &mut Context, act: impl FnOnce(&mut Self, &mut Context)) {
-        let Some(grid) = Grid::of(&self.timing.round.params) else { return act(self, cx) };
+        // A radio that has fallen back cannot fill every slot, and keeps to its spells.
+        let grid = Grid::of(&self.timing.round.params).filter(|_| cx.air.true_rate().is_none());
+        let Some(grid) = grid else { return act(self, cx) };
         if let Some(turn) = &mut self.turn
             && let Some(spells) = short_rests::spells_between(cx, grid)
         {
