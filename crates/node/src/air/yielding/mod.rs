@@ -24,6 +24,7 @@ use std::time::Duration;
 use driftnet_base::{
     BoatId, LEAST_SHARE, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rests, Spells, Time, crowd,
 };
+use driftnet_transfer::SoleSpells;
 use serde::{Deserialize, Serialize};
 
 pub use self::sensor::InterfaceCounters;
@@ -88,6 +89,7 @@ pub(crate) struct Yielding {
     /// What the last review decided.
     gates: Gates,
     pub spells: Option<Spells>,
+    pub sole_spells: Option<SoleSpells>,
     /// The long spells that stations within two hops may be sending.
     gated_spells: Option<Spells>,
     /// Whether halves pay beside this traffic, and whether the spells have room for them and every neighbour says so too.
@@ -136,6 +138,7 @@ impl Yielding {
             review_at: Time::default(),
             gates: Gates::None,
             spells: None,
+            sole_spells: None,
             gated_spells: None,
             takes_halves: false,
             all_take_halves: false,
@@ -297,7 +300,7 @@ impl Yielding {
             Some(Gates::Own | Gates::AllInRange) => Gates::AllInRange,
         };
         let Some(heaviest) = self.sightings.heaviest() else {
-            (self.spells, self.gated_spells) = (None, None);
+            (self.spells, self.sole_spells, self.gated_spells) = (None, None, None);
             (self.takes_halves, self.all_take_halves) = (false, false);
             return self.status = YieldStatus { own_load, ..NOT_YIELDING };
         };
@@ -314,8 +317,13 @@ impl Yielding {
         self.gated_spells =
             gated::spells(&self.radio, told, relayed.is_some()).filter(|_| is_near_long_spells);
         let long = self.gated_spells.filter(|_| around == Some(Gates::AllInRange) && !is_crowded);
-        let short = policy::short(&self.radio, load, relayed.is_some(), self.sightings.longest());
-        let short = self.with_longer_rests(short);
+        let short_for = |radio| {
+            self.with_longer_rests(policy::short(&radio, load, relayed.is_some(), self.sightings.longest()))
+        };
+        let sole = SoleSpells { short: short_for(Radio { share: 1.0, ..self.radio }), gated: long };
+        // Under a cap only the schedule's own rests can match the gates.
+        let (short, long) = (short_for(self.radio), long.filter(|_| !self.radio.is_capped()));
+        self.sole_spells = self.radio.is_capped().then_some(sole);
         // Relayed traffic is heavy only near shore, and halves would slow all the rest.
         let halved =
             halves::spells(short, &self.radio, load, self.sightings.longest()).filter(|_| relayed.is_none());
