@@ -12,10 +12,11 @@ happened when a config was kept, when it was rolled back, and when the boat's ow
 runs ahead of the next command that replaces that model. The deputy and a start that fails run it too.
 [975](../975-when-to-stop-an-outgoing-detector.md) has the design.
 
-**Tests.** The nine in `no_detector_is_left_running.rs`, of which `a_failed_configs_service_is_stopped_by_a_revert` is this story.
+**Tests.** Those in `no_detector_is_left_running.rs`, of which `a_failed_configs_service_is_stopped_by_a_revert` is this story.
 
 **Cost.** After a change of `activate`, the next switch is a stop and a start, even if both commands reach one service. An
 outgoing `stop` that hangs delays a load by four seconds. Each new version costs one more small write in each place, for which nothing waits.
 
 **Left.** If the outgoing `stop` itself fails, the boat goes on to load the fallback, and counts as reverted. `status --boats` shows
 the failure until the next load, but nobody is woken. A program of 0.4.0 or earlier drops the outgoing sets from the record, and records none for a config that it tries.
+This fix brought [40.36](40.36-a-second-try-starts-a-forgotten-service.md) and [40.37](40.37-an-outgoing-stop-ends-a-shared-service.md).

@@ -410,6 +410,13 @@ fn parts_of_an_unknown_kind_are_known_if_their_numbers_have_gaps() {
     assert_eq!(score("score=0.2 lens=3\nscore=0.97 lens=7"), None, "one lens hides the other");
 }
 
+/// Bug 40.39. These lines have the form of `gpu=0` and `gpu=1`, which must be refused.
+#[test]
+#[should_panic(expected = "taken for a part")]
+fn a_metric_that_goes_from_zero_to_one_numbers_no_parts() {
+    assert_eq!(score("frame 1 score=0 recall=0\nframe 2 score=0.9 recall=1"), Some(0.9), "taken for a part");
+}
+
 #[test]
 fn one_subjects_metric_does_not_hide_anothers() {
     let output = HealthOutput::parse("front score=0.9 recall=0.2\nrear score=0.9 recall=0.97");
