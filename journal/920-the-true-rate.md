@@ -43,7 +43,7 @@ and so on. Only the sender knows which symbols went together, and a spell may ho
 | Waits only withhold, and talk follows | 1,321; 3.6; 8.4 | |
 | The same, with longer control slots: more overhead, and long steps too | 1,419; 3.5; 7.5, and 1,377; 4.1; 8.2. Dropped | 2,242; 21.2; 45.1 |
 | The floor and pulls follow, slots may be four times the nominal, and rests are 7% and 15% longer | 1,474; 3.2; 5.6 | 1,932; 2.5; 4.2 |
-| Rests 4.5% longer, and rounds forget what was measured before the rate was known | 1,392; 3.0; 5.9 | |
+| Rests 4.5% longer, and rounds forget what was measured before the rate was known | 1,392; 3.0; 5.9 | 1,945; 2.3; 5.8 |
 
 At a quarter the harm grew from minute to minute. Rounds of the longest slots that boats accepted could not carry a chunk, so boats starved, and the floor
 sent at the stated rate. A boat that yields now accepts slots of twice that length. A coordinator uses them only if its slow radio carries under a quarter of the stated rate,
@@ -56,6 +56,25 @@ Control's loss is at its limit even with a true config, because its tries are no
 With 30% of the radios at half the rate, the fleet took 1,445 s, as if all were slow, and a link carried 2.2 copies. Lower bids for slow senders gained
 nothing: 1,534 s with a third of the weight, and 1,501 with a twentieth.
 
+## Other cases
+
+These are from the end of this work, and before listeners told senders of spills. The first column is the old code, told the truth. Rows marked * are from a few commits earlier.
+
+| Case | With a true config | Now |
+|---|---|---|
+| The right rate | 627; 2.3; 6.5 | 626; 2.3; 6.7 |
+| The right rate on physical air, with sense 1.3 | 710; 3.6; 15.8 | **917**; 2.9; 16.0. Earlier steps took 738 to 817 s |
+| 0.7 of the rate | 891; 2.9; 8.6 | 951; **3.8**; 7.7 |
+| Half, with gates* | 795; 1.7; 5.6 | 883; 1.8; 6.9 |
+| Half, under a cap of a half, 6 MB* | | 1,643; 0.7; 2.0, with at most 34% of the air |
+| Half, beside relayed messages, 8 MB* | 994; 3.4 | 1,241; 2.9 |
+| Half, 45 MB to `fleet survey --seed 9202` | | 3,507; **3.8; 11.4**, with 1.86 copies |
+
+The last row lost 2.0 points over the whole delivery, and its worst minute has not been traced. It was 3,778; 5.2; 10.5 while a figure that was one step too slow
+took most of a minute's symbols to correct. On physical air, two senders that defer to each other each hold symbols back while their trials last.
+
+The histories of 5 MB on a strip of 30 boats are the same byte for byte as before, on a silent channel and on links. The swarm's first 24 seeds from 200000000 pass.
+
 ## Liars
 
 At first a change needed two names, and answers were signed only in a wary fleet. A captured boat with many names then stopped a delivery on a strip of 30 boats: it
@@ -67,5 +86,7 @@ Two captured boats beside one sender can still slow it 32 times, and one can slo
 ## Not done
 
 - **A radio that is quicker than stated** is safe, and gains nothing beside other traffic. Following it would let a neighbour's word take more air than the config allows.
+- **A cap on a silent channel** is still broken by a fall in the rate ([38.2](bugs/38.2-a-fall-in-the-rate-breaks-a-cap.md)).
+- **No boat on 0.4.0 was played** beside these senders. It should pass over the marks, and be fed at half the pace if no newer listener is near.
 - **A shortfall of about a sixth** takes each sender most of a turn to find. At 1.7 Mbps control lost 4.0 points in the worst minute.
-- **When the rate halves in mid-delivery,** other traffic doubles too, to 10%. The worst minute lost 5.3 points, for a limit of 5 at that load.
+- **When the rate halves in mid-delivery,** other traffic doubles too, to 10%. The worst minute lost 5.3 and 6.7 points in two runs, for a limit of 5 at that load.

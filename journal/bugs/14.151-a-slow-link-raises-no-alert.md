@@ -1,12 +1,14 @@
-# 14.151: a link far below its rate raises no alert (open)
+# 14.151: a link far below its rate raised no alert
 
 **Found by** an independent check of the radio, in which one of three such links was logged.
 
-**Seen.** A link that carries a small part of `radio.rate` makes a delivery of seconds take many minutes. Shore shows the progress, and raises no alert.
+**Seen.** A link that carries a small part of `radio.rate` makes a delivery of seconds take many minutes. Shore showed the progress, and raised no alert.
 
-**Cause.** Only the receiving boat times its provider, and it only logs `slower_than_rate`. No report has a field for that.
+**Cause.** Only the receiving boat times its provider, and it only logged `slower_than_rate`. No report had a field for that.
 
-**Not attempted.** Shore cannot tell a slow link from a fade, a cap or a boat that was off, so an alert on a late delivery would also fire in plain use.
-A true alert needs a new field in the boats' reports. Until then `doctor`, run on the boat, measures the rate.
+**Fix.** A boat whose downloads have come at under an eighth of the rate for 45 s on end signs a statement, which travels as a report does. Shore then raises
+`slow_radio`. A fade or a provider that fails makes only a short run of such samples.
 
-**Expected to fail.** `a_link_far_below_its_rate_raises_no_alert`, among the slow tests of `verify/open-bugs`.
+**Test.** `and_so_do_such_links`, in `sim`. `a_link_far_below_its_rate_raises_no_alert`, among the slow tests of `verify/open-bugs`, shows the case on real daemons.
+
+**Cost.** One statement of about 80 bytes from each such boat, at most every 400 s.

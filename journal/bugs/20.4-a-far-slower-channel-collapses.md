@@ -27,4 +27,7 @@ and 95,000 messages, during 57 probes that all failed. Its neighbours heard unde
 **No fix was attempted.** Pulls, probes, the floor and gossip all add to the load, so a station would have to learn the true rate and scale every share by it, in a way that a liar
 cannot use to slow the fleet.
 
+Since [entry 920](../920-the-true-rate.md), a station that sends in spells does scale its shares, by up to 32 times. On a silent channel it still does not, but three
+probes in a row that find the radio over 3.5 times too slow raise the alert `slow_radio`. That was not tried at these rates.
+
 **Test.** `and_one_that_is_two_hundred_times_slower` is expected to fail, and `or_forty_times` is its ceiling.
