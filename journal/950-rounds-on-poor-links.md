@@ -42,12 +42,12 @@ A cell is the geometric mean of one run on each fleet, with 25 MB. A run varies 
 | | Six fleets with poor links, 120 boats, 5% | Ten fresh fleets, 100 boats, 5% | Eight fleets, 70 boats, 10% |
 |---|--:|--:|--:|
 | Before | 1,239 | 1,118 | 1,864 |
-| The estimate alone | 1,235 | Not run | 1,822 |
-| The top-ups alone | Not run | Not run | Not run |
+| The estimate alone | 1,235 | 1,104 | 1,822 |
+| The top-ups alone | Not run | 1,107 | Not run |
 | Both | 1,201 | 1,097 | 1,800 |
 | Mean copies on the busiest link: before; both | 2.05; 2.05 | 1.98; 1.98 | 2.63; 2.54 |
 
-The ten are of each kind, with seed 95051, and nothing was tuned on them. Only the last column's "both" is from the final code, and the rest are from [the trial](950-trials.patch), which differs in details.
+Each change alone is within chance, and both together barely outside it. The ten are of each kind, with seed 95051, and nothing was tuned on them. Only the last column's "both" is from the final code, and the rest are from [the trial](950-trials.patch), which differs in details.
 At full size the trial took the convoys from 2,719 s to 2,704, and the harbours from 2,324 to 2,195. It let rounds follow a link down to 0.4 of the coordinator's ratio, and the convoys' copies rose from 2.44 to 2.7, so the floor stays at 0.6.
 With symbols in halves, the final code takes the eight fleets at 10% from 1,733 s to 1,707, which is within chance, and their copies stay at 2.37.
 
