@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_node::{RadioNumber, RadioSetup, wire::*, *};
 use driftnet_release::*;
 use driftnet_shore::{Credentials, Membership};
-use driftnet_store::*;
+use driftnet_store::{Mark, *};
 
 use crate::{FLEET, SECOND, boat_key, roster};
 
