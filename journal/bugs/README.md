@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 822, 620 are fixed, 88 are partly fixed, 75 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 830, 630 are fixed, 91 are partly fixed, 70 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -663,7 +663,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 26. Found since 0.3.0 | With gates, half of the drawn fleets lose more of their other traffic, or hold it longer, than the targets allow | partly fixed | [640](../640-a-period-played-back-in-the-rest.md#the-result) |
 | 26. Found since 0.3.0 | On links, a boat whose download had stalled kept its reports back for a minute, so `publish` at a restored shore gave up | fixed | `on_links_a_download_holds_routine_reports_only_until_its_symbols_stop` |
 | 26. Found since 0.3.0 | On two radios, 1,000 real daemons take 625 s on one machine, and about 500 on eleven, where the simulator takes 418 (late hosts are the likely cause; no punctual ones were to be had) | open | [730](../730-the-main-job-on-many-machines.md#the-host-or-the-product) |
-| 26. Found since 0.3.0 | Beside traffic of 5%, a delivery adds 9 points to its loss in one minute, for a limit of 5, when shore is lost and boats restart forty at a time (not traced) | open | [732](../732-faults-and-power-cuts-on-many-machines.md#faults-make-a-delivery-harm-control) |
+| 26. Found since 0.3.0 | Beside traffic of 5%, a delivery adds 9 points to its loss in one minute, for a limit of 3, when shore is lost and boats restart forty at a time. Left: up to 3.9 points | partly fixed | [38.11](38.11-rival-schedules-fill-each-others-rests.md), [911](../911-rival-schedules-rest-together.md) |
 | 26. Found since 0.3.0 | The first load or `stop` after a crash waits up to 2 s for a killed process to be reaped | fixed | [550](../550-a-load-waited-for-a-zombie.md) |
 | 26. Found since 0.3.0 | On a slow radio, whole symbols take gated spells under the floor of a fifth of the air | fixed | [570](../570-room-for-other-traffic.md#what-a-check-found) |
 | 26. Found since 0.3.0 | Two radios on one interface take each other's frames for other traffic, and fall to a fifth of the air | fixed | [592](../592-what-a-host-can-count.md#our-own-frames-taken-for-others) |
@@ -726,11 +726,11 @@ The files here whose names begin with a letter are about bugs from before that r
 | 27. An order meets stale state | A valid token is called revoked by a shore that cannot tell | fixed | [27.11](27.11-a-valid-token-is-called-revoked.md) |
 | 27. An order meets stale state | Beyond 64 watchers, shore closes the connection that brings a rollback | fixed | [27.12](27.12-watchers-close-a-rollbacks-handshake.md) |
 | 27. An order meets stale state | A cut-off shore refuses a valid token's rollback after any revocation | fixed | [27.13](27.13-a-cut-off-shore-refuses-every-token.md) |
-| 28. A restore or a rotation forgets an order | A restored shore drops a gate, and its advice stages 100% | partly fixed | [28.1](28.1-a-restore-drops-a-gate.md) |
+| 28. A restore or a rotation forgets an order | A restored shore drops a gate, and its advice stages 100%. Left, with the reason why it must be: the operator gives the plan again | partly fixed | [28.1](28.1-a-restore-drops-a-gate.md) |
 | 28. A restore or a rotation forgets an order | A restore silently ends the rule of two people | fixed | [28.2](28.2-a-restore-ends-the-rule-of-two-people.md) |
 | 28. A restore or a rotation forgets an order | A snapshot by an older shore erases what it does not know | fixed | [28.3](28.3-an-older-shore-erases-what-it-does-not-know.md) |
 | 28. A restore or a rotation forgets an order | A spare on which a restore was rehearsed accepts a revoked token | fixed | [28.4](28.4-a-rehearsed-spare-accepts-a-revoked-token.md) |
-| 28. A restore or a rotation forgets an order | A rotation at sea hides an old copy of shore | partly fixed | [28.5](28.5-a-rotation-hides-an-old-copy.md) |
+| 28. A restore or a rotation forgets an order | A rotation at sea hides an old copy of shore | fixed | [28.5](28.5-a-rotation-hides-an-old-copy.md) |
 | 28. A restore or a rotation forgets an order | A rotation silently voids a waiver or a retry | fixed | [28.6](28.6-a-rotation-voids-a-waiver.md) |
 | 28. A restore or a rotation forgets an order | After a restore, a rotation revives an ended pause of deliveries, or ends a standing one | fixed | [28.7](28.7-a-rotation-revives-or-ends-a-pause.md) |
 | 28. A restore or a rotation forgets an order | An ended pause cancels a later cap | fixed | [28.8](28.8-an-ended-pause-cancels-a-later-cap.md) |
@@ -759,8 +759,8 @@ The files here whose names begin with a letter are about bugs from before that r
 | 30. Staged is not loaded | The holdback runs out while no boat runs the version | fixed | [30.8](30.8-the-holdback-runs-out-unused.md) |
 | 30. Staged is not loaded | A boat whose disk is too full to build the next version blames its crashes on that version (from reading) | open | [30.9](30.9-three-faults-of-the-first-fix.md) |
 | 30. Staged is not loaded | The first fix blamed a build on the running version, drew boats at the yes, and excused boats on 0.4.0 | fixed | [30.9](30.9-three-faults-of-the-first-fix.md) |
-| 31. A pause stops no boat | Pausing a rollout stops no staged boat. Left: an export carries the pause only in a second file, and the API's export not at all | partly fixed | [31.1](31.1-a-pause-stops-no-boat.md), [860](../860-a-pause-that-travels.md) |
-| 32. `health`, and the protocol loop | One camera's or class's score hides another's. Left: a part whose number follows its score, under a name that is not known for a part's | partly fixed | [32.1](32.1-one-subjects-score-hides-anothers.md) |
+| 31. A pause stops no boat | Pausing a rollout stops no staged boat. Left: an export carries the pause only in a second file, since `import` of 0.4.0 would refuse it in the first | partly fixed | [31.1](31.1-a-pause-stops-no-boat.md), [860](../860-a-pause-that-travels.md), [972](../972-no-bundle-can-hold-a-pause.md) |
+| 32. `health`, and the protocol loop | One camera's or class's score hides another's. Left: parts of an unknown kind whose numbers follow their scores and have gaps, which no reader can tell from a metric | partly fixed | [32.1](32.1-one-subjects-score-hides-anothers.md), [976](../976-parts-come-in-families.md) |
 | 32. `health`, and the protocol loop | A long report from `health` freezes a boat past a rollback | fixed | [32.2](32.2-a-long-report-freezes-a-boat.md) |
 | 32. `health`, and the protocol loop | A gate's socket on a hung mount keeps a boat from reverting | fixed | [32.3](32.3-a-gate-on-a-hung-mount.md) |
 | 33. What a boat cannot know | One failed reload lets a boat switch without asking `may_switch` | fixed | [33.1](33.1-a-failed-reload-skips-the-question.md), [830](../830-what-the-detector-has.md) |
@@ -801,7 +801,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 37. Lists and models that are misread | A truncated tar archive is signed | fixed | [37.4](37.4-a-truncated-archive-is-signed.md) |
 | 37. Lists and models that are misread | `publish` signs a key that is in 7z, encrypted, or packed and then in base64 | fixed | [37.5](37.5-keys-that-were-packed-or-encrypted.md) |
 | 37. Lists and models that are misread | `publish` signs a truncated TensorRT engine, or scattered NaN in a TFLite file | fixed | [37.6](37.6-tensorrt-and-tflite-damage.md) |
-| 38. Vessel control | A radio that is slower than its stated rate drowns vessel control | open |  |
+| 38. Vessel control | A radio that is slower than its stated rate drowns vessel control. Left: control can still lose a point or two more than its limit | partly fixed | [38.1](38.1-a-slow-radio-drowns-vessel-control.md), [920](../920-the-true-rate.md) |
 | 38. Vessel control | An urgent message from a separate computer is lost far more often than an ordinary one | open |  |
 | 38. Vessel control | A gate counts as working while it holds nothing, or after its daemon has died | open |  |
 | 38. Vessel control | On an interface with no Ethernet header, Driftnet yields to its own frames | open |  |
@@ -811,23 +811,31 @@ The files here whose names begin with a letter are about bugs from before that r
 | 38. Vessel control | A boat whose radios swap names misses a rollback, and passes `doctor` | open |  |
 | 38. Vessel control | Reverse path filtering deafens a boat that passes `doctor` | open |  |
 | 38. Vessel control | A radio that is down at the start sends frames into a tunnel | open |  |
+| 38. Vessel control | On a silent channel, a fall in the radio's rate breaks a cap | open | [38.2](38.2-a-fall-in-the-rate-breaks-a-cap.md) |
+| 38. Vessel control | Senders that defer to each other fill the rests, and the worst boat loses 27 points | partly fixed | [38.10](38.10-senders-that-defer-fill-the-rests.md), [910](../910-listeners-find-senders-in-the-rests.md) |
+| 38. Vessel control | A boat that restarts beside other traffic pleads too soon, and turns the fleet wary | fixed | [38.35](38.35-a-restarted-boat-pleads-too-soon.md), [951](../951-restarts-beside-other-traffic.md) |
 | 39. Tests that see too little | An independent audit found 15 eased tests, four promises that were narrowed after a failing run, and ten checks that cannot fail or that CI ignores | open |  |
 | 39. Tests that see too little | Eight of 3,000 fresh swarm seeds fail by faults of the lab | open |  |
 | 40. Found since 0.4.0 | `guard` passes a version that was rolled back while it read | fixed | [40.1](40.1-the-guard-goes-by-old-answers.md) |
 | 40. Found since 0.4.0 | The scrub empties the cache under a load, so a sound release is recalled or a boat has no model | fixed | [40.2](40.2-the-scrub-empties-the-cache.md) |
 | 40. Found since 0.4.0 | A build that ends the daemon keeps the boat from its sound model | fixed | [40.3](40.3-a-build-that-ends-the-daemon.md) |
 | 40. Found since 0.4.0 | A revert that waits for a hanging load is late on a slow disk | open | [40.4](40.4-a-revert-waits-too-long-for-a-hanging-load.md) |
-| 40. Found since 0.4.0 | `publish` asks about a sound `.tgz` that is padded with zeros, and calls it damaged | open | [37.4](37.4-a-truncated-archive-is-signed.md) |
-| 40. Found since 0.4.0 | After a rotation, a paused version that falls sick is not recalled | open | [40.10](40.10-a-paused-version-is-not-recalled-after-a-rotation.md) |
+| 40. Found since 0.4.0 | `publish` asks about a sound `.tgz` that is padded with zeros, and calls it damaged | fixed | [37.4](37.4-a-truncated-archive-is-signed.md) |
+| 40. Found since 0.4.0 | After a rotation, a paused version that falls sick is not recalled | fixed | [40.10](40.10-a-paused-version-is-not-recalled-after-a-rotation.md), [970](../970-a-baseline-outlasts-its-stage.md) |
 | 40. Found since 0.4.0 | A boat drops a kept config whose stage a rotation has voided, at a restart or with a new data folder | partly fixed | [40.11](40.11-a-config-whose-stage-is-voided.md) |
 | 40. Found since 0.4.0 | A gateway that reaches only a follower hides a sick release | fixed | [40.20](40.20-a-gateway-at-a-follower-hides-a-sick-release.md), [880](../880-reports-round-a-cut.md) |
 | 40. Found since 0.4.0 | One broken link between two shores silences the boats of both followers. Left: where the station between them runs 0.4.0 | partly fixed | [40.21](40.21-one-broken-link-silences-two-shores.md) |
 | 40. Found since 0.4.0 | A notification names only ten boats | fixed | [40.22](40.22-a-notification-names-only-ten-boats.md) |
-| 40. Found since 0.4.0 | The detector that a failed config started runs on with a rolled-back model | open | [40.30](40.30-a-failed-configs-detector-runs-on.md) |
+| 40. Found since 0.4.0 | The detector that a failed config started runs on with a rolled-back model | fixed | [40.30](40.30-a-failed-configs-detector-runs-on.md), [975](../975-when-to-stop-an-outgoing-detector.md) |
 | 40. Found since 0.4.0 | A hold that is heard in a look back sends a boat back to the config that made it deaf | fixed | [40.31](40.31-a-hold-in-a-look-back.md) |
-| 40. Found since 0.4.0 | A boat that was away gives up on a config before the program that it needs has arrived | open | [40.32](40.32-a-config-fails-before-its-program-arrives.md) |
+| 40. Found since 0.4.0 | A boat that was away gives up on a config before the program that it needs has arrived | fixed | [40.32](40.32-a-config-fails-before-its-program-arrives.md) |
 | 40. Found since 0.4.0 | A whole export cannot be built on an island, and `export` does not say so | open | [40.33](40.33-an-export-that-leads-from-no-model.md) |
 | 40. Found since 0.4.0 | A backup silently lacks the program of `notify.command` | open | [40.34](40.34-a-backup-lacks-the-program-that-notifies.md) |
 | 40. Found since 0.4.0 | The pause that travels missed a superseded version, kept stale receipts, and lost the orders of a shore on 0.4.0 | fixed | [40.40](40.40-gaps-in-the-pause.md) |
-| 40. Found since 0.4.0 | A rotation ends a pause that shore's log has lost, or revives one whose end it has lost | open | [40.41](40.41-a-rotation-and-a-pause-that-shore-lacks.md) |
-| 40. Found since 0.4.0 | A plain score is refused after a log that has another score and then a line such as `device=cuda`, which is taken for a title. Release 0.4.0 read it | open | [870](../870-whose-score-it-is.md) |
+| 40. Found since 0.4.0 | A rotation ends a pause that shore's log has lost, or revives one whose end it has lost | fixed | [40.41](40.41-a-rotation-and-a-pause-that-shore-lacks.md), [971](../971-a-voided-pause-waits-for-shores-word.md) |
+| 40. Found since 0.4.0 | A plain score is refused after a log that has another score and then a line such as `device=cuda`, which is taken for a title. Release 0.4.0 read it | fixed | [40.35](40.35-a-setting-is-taken-for-a-title.md) |
+| 40. Found since 0.4.0 | A second try starts the outgoing service, and the boat forgets it | fixed | [40.36](40.36-a-second-try-starts-a-forgotten-service.md) |
+| 40. Found since 0.4.0 | The `stop` of outgoing commands ends a service that the boat still needs, so it has no model or reverts late | partly fixed | [40.37](40.37-an-outgoing-stop-ends-a-shared-service.md) |
+| 40. Found since 0.4.0 | A part whose name ends in -ed or -ing hides another's score | fixed | [40.38](40.38-a-class-is-taken-for-a-state.md) |
+| 40. Found since 0.4.0 | A score is refused if a metric beside it goes from exactly 0 to exactly 1. Release 0.4.0 read it | open | [40.39](40.39-a-perfect-metric-is-taken-for-a-part.md) |
+| 40. Found since 0.4.0 | Swarm seed 10000000406 says that shore ends a pause of deliveries 299 s early, and 800000116 settles late (neither is traced) | open |  |
