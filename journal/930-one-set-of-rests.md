@@ -17,6 +17,18 @@ Unless it says otherwise, a figure is one simulated run with seed 93001, of 15 M
 
 **The target of 2,400 s is missed.** The last row shows why: on physical air the cap has nothing to spare.
 
+All the figures here are from before the changes for senders that defer, the measured rate and the rounds were merged. The physical row is from a trial build with the same constants.
+
+| Further small runs | Seconds | Air |
+|---|---|---|
+| Gates on disc air, with the first allowance of 3.5 ms, four fleets | 674 to 763 | At most 43.5 |
+| Survey on physical air, under caps of 0.2, 0.3, 0.7 and 0.9 | 3,325, 1,955, 1,070, 847 | 19.7, 28.4, 54.7, 69.5 |
+| The same with gates, under 0.2 and 0.9 | 3,384, 501 | 19.2, 80.4 |
+| Restarts, half the fleet cut from power, shore lost or restarted, a partition, and orders, each on both kinds of air | | At most 46.6 |
+
+The lab cannot start or stop other traffic in mid-delivery. An order for all the air stood in for that, since stations then act as if it had ended. Of 71 stories of the swarm with a cap
+and other traffic, 68 passed, one was stopped after a minute, and 800000116 and 10000000406 failed just as they do on e2039a34. None of the 70 broke its cap.
+
 ## What a cap counts
 
 A radio is busy while *any* sender that it senses is sending. So a cap holds only if all senders use the same windows, and it pays for each edge of a window: clocks differ by a few milliseconds,
