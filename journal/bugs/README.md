@@ -381,7 +381,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 14. False all-clears | A repeated publish fails once its base is withdrawn | fixed | [12.15](12.15-a-repeat-needs-its-base.md) |
 | 14. False all-clears | An export calls a rolled-back delta corrupt | fixed | [14.11](14.11-a-cleared-delta-is-called-corrupt.md) |
 | 14. False all-clears | `doctor` passes commands that cannot run | fixed | [14.44](14.44-doctor-passes-what-cannot-run.md) |
-| 14. False all-clears | A link far below its rate raises no alert | fixed | [14.151](14.151-a-slow-link-raises-no-alert.md) |
+| 14. False all-clears | A link far below its rate raises no alert | partly fixed | [14.151](14.151-a-slow-link-raises-no-alert.md) |
 | 14. False all-clears | `doctor` can pass a fast radio that floods broadcasts | partly fixed | [14.150](14.150-doctor-passes-a-fast-radio.md) |
 | 14. False all-clears | `rollout --wait` exits 0 for a rollout that was replaced | fixed | [14.12](14.12-a-wait-takes-another-rollout-for-its-own.md) |
 | 14. False all-clears | Shores in radio range of each other never page for "no boat" | fixed | [14.13](14.13-rules-that-never-page.md) |
