@@ -11,7 +11,7 @@ took that for a rival and gave up, and the floor took over.
 **Tried.** A capped sender whose symbols are called late has its listeners [time them](../920-the-true-rate.md), and then leaves out each
 symbol that would queue. On a strip of 30 boats, one seed kept the cap and took 864 s for 5 MB. Another reached 55% of the air and took 2,065 s, because
 a turn gives up after a few dozen symbols, which are too few to time. It also changes every capped run that has a complaint, so it was taken out.
-[The patch](../921-timing-under-a-cap.patch) applies to the commit that added it.
+[The patch](../921-timing-under-a-cap.patch) applies to 2605781a.
 
 **To try next.** Have that trial hold back every other symbol from the first complaint on, so that the turn lasts until it has been timed.
 
