@@ -75,6 +75,28 @@ took most of a minute's symbols to correct. On physical air, two senders that de
 
 The histories of 5 MB on a strip of 30 boats are the same byte for byte as before, on a silent channel and on links. The swarm's first 24 seeds from 200000000 pass.
 
+## With spills
+
+Listeners now also [tell a sender that its symbols spill](910-listeners-find-senders-in-the-rests.md) into the rests. These runs have both, and the other changes of that day.
+
+| Case | Seconds; worst minute; worst boat | Copies |
+|---|---|--:|
+| The right rate on physical air | 880; 1.3; 6.7 | 1.85 |
+| Twice the rate | 765; 0.2; 0.6 | 1.85 |
+| 0.85 of the rate | 859; 3.0; 9.9 | 1.89 |
+| 0.7 | 984; **3.1**; 6.9 | 1.90 |
+| Half | 1,365; **3.5**; 6.8 | 1.85 |
+| Half, with gates | 943; 1.8; 6.6 | 1.54 |
+| Half, under a cap of a half, 6 MB | 2,187; 1.1; 3.0, with at most 37% of the air | **2.16** |
+| Half, at 30% of the boats | 1,427; 3.0; 5.3 | **2.21** |
+| Half from 100 s on, which doubles other traffic | 1,925; **5.2**; 8.7 | **2.27** |
+| A quarter, 8 MB, on three seeds | 2,829; **6.3; 11.9**, and 2,599; **5.1**; 7.0, and 2,351; **3.2**; 4.4 | Up to **2.12** |
+| The same with a true config | 1,391; **3.4**; 7.6 | 1.89 |
+
+**At a quarter the two changes hinder each other:** alone, this one took 1,945 s and lost 2.3 points. In the first of those runs, rounds stayed at 6 s for ten rounds, 27 turns were
+stopped for spills, and 1,713 times a boat gave way to an interferer, on air that has none. The fleet turned wary, and the floor ran. So a slow radio's late symbols seem to be
+taken for a rival's before they have been timed. A spill should probably teach a sender nothing about rivals while its rate is on trial. That has not been tried.
+
 ## Liars
 
 At first a change needed two names, and answers were signed only in a wary fleet. A captured boat with many names then stopped a delivery on a strip of 30 boats: it

@@ -1,6 +1,11 @@
 //! Thirty boats, five hops deep, share their channel with vessel control, and their radios are not as quick as they are told.
 
-use driftnet_lab::{history::Happening, scenario::Scenario, sim};
+use driftnet_lab::{
+    fleets::{self, Kind},
+    history::Happening,
+    scenario::Scenario,
+    sim,
+};
 use driftnet_shore::{Alert, AuditAction};
 
 use crate::{
@@ -78,6 +83,22 @@ fn a_slow_radio_costs_control_no_more_and_is_about_as_quick_as_with_a_true_confi
 fn nor_does_a_radio_at_a_quarter_of_its_rate() {
     let run = at_rate("500kbps", "2Mbps", EVEN);
     assert!(added_loss(&run) < 3.0 && matches!(alerts(&run)[..], [20..=30]), "{:#?}", run.report);
+}
+
+/// An open bug: see journal/bugs/38.1-a-slow-radio-drowns-vessel-control.md.
+#[test]
+#[should_panic(expected = "control lost too much")]
+fn not_even_in_the_worst_minute_of_a_wide_fleet() {
+    for seed in [9201, 2, 3] {
+        let text = format!(
+            "seed = {seed}\nlimit = '100m'\nsettled_for = '1s'\n[fleet]\npositions = ''\nmodel = '16MB'
+             [radio]\nrate = '500kbps'\nnominal_rate = '2Mbps'\n{EVEN}\n{}",
+            event("at = '0s'", "publish", "version = 2\ndelta = '8MB'")
+        );
+        let scenario = Scenario::parse(&text, fleets::draw(Kind::Survey, 150, 9201).unwrap()).unwrap();
+        let loss = sim::run(&scenario, Default::default()).unwrap().report.other_traffic.unwrap().loss;
+        assert!(loss <= 0.03, "control lost too much: {loss}");
+    }
 }
 
 #[test]
