@@ -20,6 +20,9 @@ pub struct PauseOrder {
     /// Rises with each order for the release.
     pub number: u32,
     pub stops: Stops,
+    /// The order frees boats, and its shore may have lost a later one. So it ends no later pause that a rotation has voided.
+    #[serde(default)]
+    pub is_in_doubt: bool,
 }
 
 /// The boats that begin no switch to the release. They are named by their stages, so that an order fits in one frame in a
@@ -44,6 +47,11 @@ impl PauseOrder {
     /// and a resume, and the pause then counts.
     pub fn rank(&self) -> (u32, Stops) {
         (self.number, self.stops)
+    }
+
+    /// Whether it takes the place of a pause that a rotation has voided. That pause may be a thief's, with any number.
+    pub fn replaces_voided(&self, voided: &Self) -> bool {
+        !self.is_in_doubt || self.rank() >= voided.rank()
     }
 
     pub fn is_a_pause(&self) -> bool {
@@ -107,8 +115,7 @@ impl PauseReceipt {
     }
 }
 
-/// A boat is stopped by this pause, which a rotation has voided, and has heard no order under the new key. It travels as a
-/// report does.
+/// A boat holds this pause, which a rotation has voided, and has heard no order that replaces it. It travels as a report does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoidedPause {
     pub boat: BoatId,

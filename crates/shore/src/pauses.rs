@@ -5,7 +5,8 @@
 //! so also hears of any later order that the fleet has and the log has lost.
 //!
 //! A rotation voids the fleet's orders, perhaps before shore has heard them. A boat then obeys its [`VoidedPause`], and tells shore
-//! of it, until shore signs an order for that release. So shore is slow to sign one that frees boats, if that may be old.
+//! of it, until shore signs an order that replaces it. An order that frees boats and may be old is signed as being in doubt, and
+//! so replaces no later pause.
 
 use std::collections::BTreeMap;
 
@@ -35,19 +36,25 @@ pub(crate) fn order_for(track: TrackFacts, version: Version, action: &AuditActio
     let own = track.state.steering.pauses.of(version).map(|it| it.number);
     let last = own.max(at_sea(track, release).map(|it| it.number)).unwrap_or(0);
     let number = last.saturating_add(1).max(date_of_an_order(track.cx));
-    Some(PauseOrder { track: track.name, release: release.id(), number, stops })
+    Some(PauseOrder { track: track.name, release: release.id(), number, stops, is_in_doubt: false })
 }
 
 fn logged(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
     let steering = &track.state.steering;
-    let LoggedPause { release: named, number, stops, .. } = steering.pauses.of(release.version)?;
+    let own @ LoggedPause { release: named, number, stops, .. } = steering.pauses.of(release.version)?;
     let applies = match named {
         Some(named) => named == release.id(),
         // An old log is full of pauses that have ended, and that no boat ever heard of.
         None if stops == Stops::Nobody => track.cx.node.pause_of(release).is_some(),
         None => steering.is_paused(release.version),
     };
-    applies.then_some(PauseOrder { track: track.name, release: release.id(), number, stops })
+    applies.then_some(PauseOrder {
+        track: track.name,
+        release: release.id(),
+        number,
+        stops,
+        is_in_doubt: own.is_in_doubt(),
+    })
 }
 
 /// A thief's number must not use up all those above it, since the log outlasts the rotation that voids his order.
@@ -55,25 +62,10 @@ fn at_sea(track: TrackFacts, release: &Release) -> Option<PauseOrder> {
     track.cx.node.pause_of(release).filter(|it| is_credible(track.cx, it.number))
 }
 
-fn may_be_old(track: TrackFacts, release: &Release) -> bool {
-    track.state.steering.pauses.of(release.version).is_some_and(|it| it.may_be_old)
-}
-
-/// Whether the log's order would free boats from a later pause, if the log has lost one and a rotation has voided it.
-fn is_withheld(track: TrackFacts, release: &Release, own: &PauseOrder) -> bool {
-    own.stops != Stops::All && may_be_old(track, release)
-}
-
 /// The orders in the log that are due to be signed.
-pub(crate) fn to_sign(track: TrackFacts, receipts: &Receipts) -> Vec<PauseOrder> {
-    let is_due = |release: &Release, own: &PauseOrder| match track.cx.node.pause_of(release) {
-        Some(held) => held.rank() < own.rank(),
-        None if is_withheld(track, release, own) => {
-            let has_heard_most_boats = !track.cx.state.branches.awaits_catching_up();
-            has_heard_most_boats
-                && receipts.voided.get(&release.id()).is_some_and(|it| it.rank() <= own.rank())
-        }
-        None => true,
+pub(crate) fn to_sign(track: TrackFacts) -> Vec<PauseOrder> {
+    let is_due = |release: &Release, own: &PauseOrder| {
+        track.cx.node.pause_of(release).is_none_or(|held| held.rank() < own.rank())
     };
     track
         .ledger
@@ -91,9 +83,9 @@ pub(crate) enum Lesson {
 }
 
 pub(crate) fn to_learn(track: TrackFacts, receipts: &Receipts) -> Option<Lesson> {
-    track.ledger.live().find_map(|release| match track.cx.node.pause_of(release) {
-        Some(_) => standing_lesson(track, release),
-        None => voided_lesson(track, release, *receipts.voided.get(&release.id())?),
+    track.ledger.live().find_map(|release| {
+        standing_lesson(track, release)
+            .or_else(|| voided_lesson(track, release, *receipts.voided.get(&release.id())?))
     })
 }
 
@@ -102,21 +94,35 @@ fn standing_lesson(track: TrackFacts, release: &Release) -> Option<Lesson> {
     let (heard, own) = (at_sea(track, release)?, track.state.steering.pauses.of(release.version));
     let may_be_lost = heard.is_a_pause() || own.is_some_and(|it| it.may_be_old && it.stops != Stops::Nobody);
     let is_later = own.is_none_or(|own| own.rank() < heard.rank());
-    (may_be_lost && is_later).then_some(Lesson::Enter(release.version, heard))
+    // The boats in reach may have missed a later order.
+    let is_in_doubt = heard.stops != Stops::All && own.is_none_or(|it| it.may_be_old);
+    (may_be_lost && is_later).then_some(Lesson::Enter(release.version, PauseOrder { is_in_doubt, ..heard }))
 }
 
-/// The log then has an order for the release, so no boat can pause it twice in this way.
+/// The second lesson for a release, at the latest, is a pause that is in no doubt. So no boat can go on pausing it in this way.
 fn voided_lesson(track: TrackFacts, release: &Release, voided: PauseOrder) -> Option<Lesson> {
-    let is_outdated = |own: PauseOrder| is_withheld(track, release, &own) && own.rank() < voided.rank();
-    if !logged(track, release).is_none_or(is_outdated) {
+    let mut known = logged(track, release).into_iter().chain(track.cx.node.pause_of(release));
+    if known.any(|it| it.replaces_voided(&voided)) {
         return None;
     }
     // At a restored shore, even a thief's pause may have replaced one of the operator's.
-    if !is_credible(track.cx, voided.number) && track.cx.state.restores.is_empty() {
-        return Some(Lesson::End(PauseOrder { number: 0, stops: Stops::Nobody, ..voided }));
+    let is_credible = is_credible(track.cx, voided.number);
+    if !is_credible && track.cx.state.restores.is_empty() && track.cx.node.pause_of(release).is_none() {
+        return Some(Lesson::End(PauseOrder {
+            number: 0,
+            stops: Stops::Nobody,
+            is_in_doubt: false,
+            ..voided
+        }));
     }
-    let order = order_for(track, release.version, &AuditAction::Paused)?;
-    Some(Lesson::Enter(release.version, PauseOrder { stops: voided.stops, ..order }))
+    // A pause that frees some boats keeps its number, so that it leaves a later one in force.
+    let own = track.state.steering.pauses.of(release.version);
+    let is_first = own.is_none_or(|it| it.stops == Stops::Nobody && it.rank() < voided.rank());
+    let order = match voided.stops {
+        Stops::AllButStagedBy(_) if is_credible && is_first => PauseOrder { is_in_doubt: true, ..voided },
+        _ => order_for(track, release.version, &AuditAction::Paused)?,
+    };
+    Some(Lesson::Enter(release.version, order))
 }
 
 /// The pause that boats are to obey: the later of the log's order and the fleet's.
@@ -134,7 +140,7 @@ pub(crate) fn is_in_force(track: TrackFacts, version: Version) -> bool {
 pub(crate) struct Receipts {
     /// Each boat's last receipt for each pause that shore holds.
     standing: BTreeMap<ReleaseId, BTreeMap<BoatId, PauseReceipt>>,
-    /// The latest voided pause of each live release for which shore holds no order.
+    /// The latest voided pause of each live release that no order which shore holds replaces.
     voided: BTreeMap<ReleaseId, PauseOrder>,
 }
 
@@ -156,7 +162,7 @@ impl Receipts {
         let unordered = |order: &PauseOrder| {
             let release =
                 cx.node.ledgers().of(order.track).ok()?.live().find(|it| it.id() == order.release)?;
-            cx.node.pause_of(release).is_none().then_some(release)
+            cx.node.pause_of(release).is_none_or(|it| !it.replaces_voided(order)).then_some(release)
         };
         self.voided.retain(|_, it| unordered(it).is_some());
         if unordered(&order).is_some_and(|release| release.epoch <= signed_in) {

@@ -138,7 +138,8 @@ pub(crate) fn checkpoint() -> Bytes {
 }
 
 pub(crate) fn pause() -> Bytes {
-    let order = PauseOrder { track: TrackName::DEFAULT, release: SECOND.release.id(), number: 1, stops: Stops::All };
+    let (track, release) = (TrackName::DEFAULT, SECOND.release.id());
+    let order = PauseOrder { track, release, number: 1, stops: Stops::All, is_in_doubt: false };
     order.sign(&FLEET.rollout_key, &FLEET.trust)
 }
 

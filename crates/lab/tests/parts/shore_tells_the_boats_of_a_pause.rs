@@ -22,9 +22,12 @@ fn give(shore: &mut ShoreAlone, order: Order) -> Option<PauseOrder> {
     shore.node.pause_of(&RELEASE.release)
 }
 
+fn order(number: u32, stops: Stops) -> PauseOrder {
+    PauseOrder { track: TrackName::DEFAULT, release: RELEASE.release.id(), number, stops, is_in_doubt: false }
+}
+
 fn hear_from_sea(shore: &mut ShoreAlone, number: u32, stops: Stops) {
-    let order = PauseOrder { track: TrackName::DEFAULT, release: RELEASE.release.id(), number, stops };
-    shore.receive(Message::Pause(order.sign(&FLEET.rollout_key, &FLEET.trust)));
+    shore.receive(Message::Pause(order(number, stops).sign(&FLEET.rollout_key, &FLEET.trust)));
     shore.wait(3);
 }
 
@@ -104,8 +107,14 @@ fn replace_the_rollout_key(shore: &mut ShoreAlone) {
 
 /// What shore holds once a boat has said that a pause by this key stops it.
 fn hear_voided(shore: &mut ShoreAlone, number: u32, signer: &Secret<role::Rollout>) -> Option<Stops> {
-    let order =
-        PauseOrder { track: TrackName::DEFAULT, release: RELEASE.release.id(), number, stops: Stops::All };
+    hear_voided_order(shore, order(number, Stops::All), signer)
+}
+
+fn hear_voided_order(
+    shore: &mut ShoreAlone,
+    order: PauseOrder,
+    signer: &Secret<role::Rollout>,
+) -> Option<Stops> {
     let word = VoidedPause { boat: BoatId(1), order: order.sign(signer, &FLEET.trust) };
     shore.deliver(word.sign(&key(1), &FLEET.trust));
     shore.wait(3);
@@ -123,6 +132,29 @@ fn a_boats_voided_pause_is_entered_once_and_only_if_a_retired_key_signed_it() {
     shore.restart_with_the_next_key(next_key());
     assert_eq!(hear_voided(&mut shore, 6000, &FLEET.rollout_key), Some(Stops::Nobody));
     assert!(!shore.view().rollout.unwrap().paused);
+}
+
+#[test]
+fn a_voided_pause_that_frees_some_boats_gives_way_to_a_later_one_and_then_to_no_other() {
+    let (mut shore, _) = rolling_out();
+    replace_the_rollout_key(&mut shore);
+    let by_hand = Stops::AllButStagedBy(shore.clock());
+    for (number, held) in [(5000, by_hand), (4000, by_hand), (6000, Stops::All), (7000, Stops::All)] {
+        assert_eq!(hear_voided_order(&mut shore, order(number, by_hand), &FLEET.rollout_key), Some(held));
+    }
+    assert_eq!(shore.node.pause_of(&RELEASE.release), Some(order(5001, Stops::All)));
+}
+
+#[test]
+fn a_resume_that_a_restored_shore_has_learnt_gives_way_to_a_later_voided_pause() {
+    let (mut shore, _) = rolling_out();
+    let pause = give(&mut shore, Order::Pause(NEW)).unwrap();
+    shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0);
+    shore.hear(1..=BOATS, |_| {});
+    hear_from_sea(&mut shore, pause.number + 2, Stops::Nobody);
+    replace_the_rollout_key(&mut shore);
+    assert_eq!(hear_voided(&mut shore, pause.number + 1, &FLEET.rollout_key), Some(Stops::Nobody));
+    assert_eq!(hear_voided(&mut shore, pause.number + 3, &FLEET.rollout_key), Some(Stops::All));
 }
 
 #[test]

@@ -151,6 +151,80 @@ fn a_rotation_revives_no_pause_whose_end_shores_backup_lacks() {
     all_switch_after_the_resume(&play(RADIOS[0], &paused_by_day("[100]", &loss), "running = 2"));
 }
 
+/// Plays a rollout of version 2, and these events from the 800th second. Until the 1,400th, the first and the last boat may
+/// not switch. Shore is lost at the 1,000th, the rollout key is replaced at sea, and shore's backup is restored at the 1,200th.
+#[track_caller]
+fn the_first_boat_waits_for_the_resume(events: &[String]) -> Run {
+    let may_switch = |seconds, reply| {
+        ["boat1", "boat12"].map(|it| at(seconds, "may-switch", &format!("boats = '{it}'\nreply = '{reply}'")))
+    };
+    let rollout = [
+        at(0, "publish", "version = 2\ndelta = '1MB'"),
+        at(
+            100,
+            "rollout",
+            "version = 2\nstages = [100]\nsoak = '5m'\nhold_back = { percent = 0, for = '1h' }",
+        ),
+        at(1000, "kill", "boats = 'shore'"),
+        at(1050, "rotate", "via = 'boat2'"),
+        at(1200, "restore-backup", ""),
+        resume(),
+    ];
+    let events = [&may_switch(0, "no")[..], &rollout, &may_switch(1400, "yes"), events].concat();
+    let run = play(RADIOS[0], &events, "running = 2");
+    let loads = run.times(Some("boat1"), |it| matches!(it, Happening::Running { version: 2, .. }));
+    assert!(loads[0] > RESUME.into(), "the paused version is loaded at {loads:?}");
+    run
+}
+
+/// The pause is not in shore's backup, and the two boats that it would stop are switched off.
+fn a_pause_stops_no_boat_in_reach() -> Vec<String> {
+    vec![
+        at(800, "snapshot", "boats = 'shore'"),
+        at(810, "kill", "boats = 'boat1'"),
+        at(810, "kill", "boats = 'boat12'"),
+        at(820, "pause-rollout", "version = 2"),
+        at(1600, "start", "boats = 'boat12'"),
+    ]
+}
+
+#[test]
+fn a_voided_pause_that_stops_no_boat_in_reach_stops_one_that_returns() {
+    let events = [a_pause_stops_no_boat_in_reach(), vec![at(1600, "start", "boats = 'boat1'")]];
+    the_first_boat_waits_for_the_resume(&events.concat());
+}
+
+/// Only the last boat misses the resume that is in shore's backup, and only the first hears the pause that follows.
+#[test]
+fn a_backups_resume_frees_a_boat_that_missed_it_and_none_that_has_a_later_pause() {
+    let run = the_first_boat_waits_for_the_resume(&[
+        at(800, "pause-rollout", "version = 2"),
+        at(830, "kill", "boats = 'boat12'"),
+        at(840, "resume-rollout", "version = 2"),
+        at(870, "snapshot", "boats = 'shore'"),
+        at(880, "kill", "boats = 'all'"),
+        at(885, "start", "boats = 'boat1'"),
+        at(920, "pause-rollout", "version = 2"),
+        at(980, "cut", "boats = 'boat1'"),
+        at(1010, "start", "boats = 'all'"),
+        at(1010, "kill", "boats = 'boat12'"),
+        at(1300, "start", "boats = 'boat12'"),
+        at(1900, "heal", ""),
+    ]);
+    assert!(switches(&run, 2)[10] < 1900.0);
+    let pauses = |it: &Happening| matches!(it, Happening::Audit { action: AuditAction::Paused, .. });
+    assert!(run.times(Some("shore"), pauses).iter().any(|&at| at > 1900.0));
+}
+
+/// Bug 40.44.
+#[test]
+#[should_panic(expected = "the paused version is loaded")]
+fn a_voided_pause_stops_a_boat_that_returns_before_shore_does() {
+    let meanwhile =
+        vec![at(1100, "start", "boats = 'boat1'"), at(1100, "may-switch", "boats = 'boat1'\nreply = 'yes'")];
+    the_first_boat_waits_for_the_resume(&[a_pause_stops_no_boat_in_reach(), meanwhile].concat());
+}
+
 #[test]
 fn a_paused_version_that_falls_sick_is_recalled_although_a_rotation_has_voided_its_stage() {
     let at_shore = [at(1000, "rotate", "")];

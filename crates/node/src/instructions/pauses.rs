@@ -2,14 +2,14 @@
 //!
 //! - A station takes each edition once, and no earlier one after it. It keeps a resume too, so no replay revives a pause.
 //! - An order is kept for as long as its release is live. Nothing else ends it but a later order.
-//! - A new rollout key voids it, so no station takes it any more. One that holds a voided pause obeys it until any order under
-//!   the new key comes, since the shore that gave the pause may be lost. Whatever its number, that order replaces it.
+//! - A new rollout key voids it, so no station takes it any more. One that holds a voided pause obeys it until an order under
+//!   the new key [replaces it](PauseOrder::replaces_voided), since the shore that gave the pause may be lost.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftnet_base::Time;
-use driftnet_release::{Epoch, PauseOrder, Release, ReleaseId, Trust, Verified};
+use driftnet_release::{BoatId, Epoch, PauseOrder, Release, ReleaseId, Trust, Verified};
 
 use super::Heard;
 use crate::ledger::{Ledger, Ledgers};
@@ -21,6 +21,8 @@ pub(crate) struct Pauses {
     taken: BTreeMap<ReleaseId, Taken>,
     /// No release is in both.
     voided: BTreeMap<ReleaseId, Voided>,
+    /// Shore keeps none, so that its node takes whatever it signs.
+    keeps_voided: bool,
     /// The keys under which the orders were last verified.
     epoch: Epoch,
     has_changed: bool,
@@ -38,8 +40,15 @@ pub(crate) struct Voided {
 }
 
 impl Pauses {
-    pub fn new(trust: &Trust) -> Self {
-        Self { taken: BTreeMap::new(), voided: BTreeMap::new(), epoch: trust.epoch(), has_changed: false }
+    pub fn new(id: BoatId, trust: &Trust) -> Self {
+        let keeps_voided = !id.is_shore();
+        Self {
+            taken: BTreeMap::new(),
+            voided: BTreeMap::new(),
+            keeps_voided,
+            epoch: trust.epoch(),
+            has_changed: false,
+        }
     }
 
     pub fn get(&self, release: ReleaseId) -> Option<(PauseOrder, &Bytes)> {
@@ -52,6 +61,10 @@ impl Pauses {
 
     pub fn voided(&self, release: ReleaseId) -> Option<&Voided> {
         self.voided.get(&release)
+    }
+
+    pub fn all_voided(&self) -> impl Iterator<Item = &Voided> {
+        self.voided.values()
     }
 
     /// The orders that a boat obeys.
@@ -81,6 +94,9 @@ impl Pauses {
         match own {
             _ if own_bytes == Some(signed) => return Some((claimed, Heard::TheSame)),
             Some(own) if own.rank() > claimed.rank() => return Some((claimed, Heard::Earlier)),
+            _ if self.voided(claimed.release).is_some_and(|it| !claimed.replaces_voided(&it.order)) => {
+                return None;
+            }
             _ if release_of(&claimed, ledgers).is_some_and(|(_, it)| ledgers.is_rolled_back(it)) => {
                 return None;
             }
@@ -122,7 +138,7 @@ impl Pauses {
         let is_live = |order: &PauseOrder| {
             release_of(order, ledgers).is_some_and(|(ledger, it)| !ledger.is_rolled_back(it))
         };
-        self.voided.retain(|_, it| it.order.is_a_pause() && is_live(&it.order));
+        self.voided.retain(|_, it| self.keeps_voided && it.order.is_a_pause() && is_live(&it.order));
 
         let mut unknown = Vec::new();
         self.taken.retain(|&id, it| match release_of(&it.order, ledgers) {

@@ -175,7 +175,7 @@ impl Node {
                 .then(|| Unopened { saved: contents.journal.clone(), seed: settings.seed }),
             hold: BoatsHold::default(),
             air_orders: air_order::AirOrders::new(&interfaces, ledgers.trust(), settings.seed),
-            pauses: pauses::PauseOrders::new(&interfaces, ledgers.trust(), settings.seed),
+            pauses: pauses::PauseOrders::new(settings.id, &interfaces, ledgers.trust(), settings.seed),
             service: ServiceKeeper::new(now, &contents),
             boot,
             saves: Saves::default(),

@@ -45,7 +45,7 @@ pub(super) struct PauseOrders {
     /// The pauses that stop this boat, unless it is already switching.
     obeyed: Vec<PauseOrder>,
     receipts: Receipts,
-    /// When to tell shore of the voided pauses among them.
+    /// When to tell shore of the voided pauses. Those that do not stop this boat may be all that is left to stop another.
     voided_receipts: Receipts,
     rng: Rng,
 }
@@ -56,7 +56,7 @@ struct Voice {
     tellings: Vec<Telling>,
     turns: Turns,
     /// Whether the order is a pause of a live release. A newer release does not end that, since a boat may give it up.
-    /// A voided pause is told only by a boat that it stops, so that a neighbour with a later order corrects that boat.
+    /// A voided pause is told too, so that a neighbour with a later order corrects this boat.
     binds: bool,
 }
 
@@ -69,9 +69,9 @@ impl Voice {
 }
 
 impl PauseOrders {
-    pub fn new(interfaces: &Interfaces, trust: &Trust, seed: u64) -> Self {
+    pub fn new(id: BoatId, interfaces: &Interfaces, trust: &Trust, seed: u64) -> Self {
         Self {
-            held: Pauses::new(trust),
+            held: Pauses::new(id, trust),
             voices: BTreeMap::new(),
             bursts: interfaces.each(|_| Burst::default()),
             burst_again_at: Time::default(),
@@ -206,14 +206,14 @@ impl Node {
             self.with_each_track(|track, shared| obeyed.extend(track.obey_pauses(shared, &orders)));
         }
         let Self { cx, interfaces, ledgers, pauses: PauseOrders { held, voices, rng, .. }, .. } = self;
-        for order in &obeyed {
+        for voided in held.all_voided() {
             let new = || Voice::new(cx.now, interfaces, rng, Heard::NewEdition, true);
-            voices.entry(order.release).or_insert_with(new);
+            voices.entry(voided.order.release).or_insert_with(new);
         }
         voices.retain(|&release, voice| {
             let order = held.get(release).map(|(order, _)| order);
             voice.binds = order.is_some_and(|it| it.is_a_pause() && release_of(&it, ledgers).is_some())
-                || obeyed.iter().any(|it| it.release == release);
+                || held.voided(release).is_some();
             order.is_some() || voice.binds
         });
         self.pauses.obeyed = obeyed;
@@ -222,7 +222,8 @@ impl Node {
     /// A receipt waits for the disk, since it says that the pause would outlast a restart.
     pub(super) fn send_pause_receipts(&mut self) {
         let has_way = || self.router.relay.has_way(&self.cx, self.interfaces.homeward(), Priority::Urgent);
-        if self.pauses.obeyed.is_empty() || !self.has_saved_pauses() || !has_way() {
+        let has_none = self.pauses.obeyed.is_empty() && self.pauses.held.all_voided().next().is_none();
+        if has_none || !self.has_saved_pauses() || !has_way() {
             return;
         }
         let Self { cx, interfaces, router, ledgers, key, pauses, boot, .. } = self;
@@ -236,10 +237,9 @@ impl Node {
                 PauseReceipt { boat: cx.id, boot, epoch, release, number }.sign(key, ledgers.trust());
             router.relay.post(cx, interfaces.homeward(), Envelope { priority, report });
         }
-        let voided = |it: &PauseOrder| {
-            pauses.held.voided(it.release).filter(|it| cx.now - it.since >= timers::VOIDED_PAUSE_DELAY)
-        };
-        let orders = Vec::from_iter(pauses.obeyed.iter().filter_map(voided).map(|it| it.order));
+        let unanswered =
+            pauses.held.all_voided().filter(|it| cx.now - it.since >= timers::VOIDED_PAUSE_DELAY);
+        let orders = Vec::from_iter(unanswered.map(|it| it.order));
         for (order, priority) in pauses.voided_receipts.take_due(cx.now, epoch, &orders, router.prompts()) {
             let Some(order) = pauses.held.voided(order.release).map(|it| it.signed.clone()) else { continue };
             let report = VoidedPause { boat: cx.id, order }.sign(key, ledgers.trust());

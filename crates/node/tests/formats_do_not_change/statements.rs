@@ -154,7 +154,7 @@ fn every_kind_of_signed_statement() {
     };
     let echo = Echo { challenge: 300, epoch: Epoch::FIRST, number: 7, licence: "licence".into() };
     let (release, stops) = (ReleaseId(Hash([7; 32])), Stops::AllButStagedBy(verdict::Clock(900)));
-    let pause = PauseOrder { track: TrackName::DEFAULT, release, number: 300, stops };
+    let pause = PauseOrder { track: TrackName::DEFAULT, release, number: 300, stops, is_in_doubt: true };
     let air_order = AirOrder { number: 300, allowance: Allowance::Capped(30), left_s: 3600 };
     let obedient =
         Report { health: Health { air_order: Obedience::Obeys(300), ..report().health }, ..report() };

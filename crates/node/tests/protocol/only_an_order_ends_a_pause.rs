@@ -7,7 +7,7 @@ use driftnet_release::*;
 use crate::bench::{Bench, FLEET, publish};
 
 fn order(release: ReleaseId, number: u32, stops: Stops) -> PauseOrder {
-    PauseOrder { track: TrackName::DEFAULT, release, number, stops }
+    PauseOrder { track: TrackName::DEFAULT, release, number, stops, is_in_doubt: false }
 }
 
 fn signed(release: &Release, number: u32, stops: Stops) -> Bytes {
@@ -94,6 +94,18 @@ fn a_voided_pause_holds_until_an_order_under_the_new_key_whatever_its_number() {
     assert!(!is_stopped_after(&mut boat, &thiefs));
     assert_eq!(boat.node.status().voided_pauses, []);
     assert!(boat.take_said().contains(&Message::Pause(end)), "the neighbour is not told of the resume");
+}
+
+#[test]
+fn an_order_in_doubt_ends_only_an_earlier_one() {
+    let (mut boat, release) = staged();
+    assert!(is_stopped_after(&mut boat, &signed(&release, 7, Stops::All)));
+    let next = rotate(&mut boat, &release);
+    for (number, left) in [(6, &[release.version][..]), (7, &[release.version]), (8, &[])] {
+        let end = PauseOrder { is_in_doubt: true, ..order(release.id(), number, Stops::Nobody) };
+        is_stopped_after(&mut boat, &end.sign(&next, &FLEET.trust));
+        assert_eq!(boat.node.status().voided_pauses, left);
+    }
 }
 
 #[test]

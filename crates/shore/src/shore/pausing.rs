@@ -13,7 +13,7 @@ impl Shore {
     /// whose program may know no pauses. An order from a log that is behind does nothing, since its number is lower.
     pub(super) fn sign_pauses(&mut self) {
         let tracks = self.tracks.facts(&self.cx).into_iter();
-        for order in Vec::from_iter(tracks.flat_map(|track| pauses::to_sign(track, &self.pause_receipts))) {
+        for order in Vec::from_iter(tracks.flat_map(pauses::to_sign)) {
             self.sign_pause(order);
         }
     }

@@ -20,12 +20,17 @@ pub(crate) struct LoggedPause {
     pub release: Option<ReleaseId>,
     pub number: u32,
     pub stops: Stops,
-    /// The order is from before a restore, so the log may have lost a later one.
+    /// The order is from before a restore, or from boats that may have missed a later one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_old: bool,
 }
 
 impl LoggedPause {
+    /// Whether the order would free boats from a later pause, if the log has lost one and a rotation has voided it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.may_be_old && self.stops != Stops::All
+    }
+
     pub fn rank(&self) -> (u32, Stops) {
         (self.number, self.stops)
     }
@@ -43,8 +48,8 @@ impl Pauses {
             may_be_old: false,
         };
         let order = match (entry.basis.pause.as_deref(), &entry.action, entry.basis.own_stage.as_deref()) {
-            (Some(&PauseOrder { release, number, stops, .. }), ..) => {
-                Some(LoggedPause { release: Some(release), number, stops, may_be_old: false })
+            (Some(&PauseOrder { release, number, stops, is_in_doubt, .. }), ..) => {
+                Some(LoggedPause { release: Some(release), number, stops, may_be_old: is_in_doubt })
             }
             (_, AuditAction::Paused, _) => entry.who.is_some().then(|| next(Stops::All)),
             (_, AuditAction::Resumed, _) => pause.map(|_| next(Stops::Nobody)),
@@ -107,7 +112,8 @@ mod tests {
         let [pause, resume] = [AuditAction::Paused, AuditAction::Resumed].map(|it| by(Some("ops"), it));
         let mut numbered = pause.clone();
         let (track, release) = (TrackName::DEFAULT, ReleaseId(Hash([2; 32])));
-        numbered.basis.pause = Some(Box::new(PauseOrder { track, release, number: 70, stops: Stops::All }));
+        numbered.basis.pause =
+            Some(Box::new(PauseOrder { track, release, number: 70, stops: Stops::All, is_in_doubt: false }));
         assert_eq!(rank_after(&[numbered.clone(), resume.clone()]), Some((71, Stops::Nobody)));
         assert_eq!(rank_after(&[numbered, resume.clone(), pause.clone()]), Some((72, Stops::All)));
         assert_eq!(rank_after(&[resume, pause]), Some((1, Stops::All)));
