@@ -59,8 +59,23 @@ pub trait Strategy: Send {
         None
     }
 
+    /// The bits a second that the radio has been found to carry, if that has long been far under its configured rate.
+    fn take_slow_rate(&mut self) -> Option<u64> {
+        None
+    }
+
     /// At a shore: what the boats have last reported of where they are. It replaces any earlier map.
     fn set_map(&mut self, _map: Arc<[Whereabouts]>) {}
+
+    /// At a shore: whether the whole fleet will keep a schedule that is begun here. That is so if no other station gets releases
+    /// by the backhaul, and no boat's daemon is older than 0.5.0.
+    fn set_leads_the_fleet(&mut self, _leads: bool) {}
+
+    /// The share of the time in which a schedule that began here would send, if it would keep these `spells` and the radio's cap by
+    /// one set of rests.
+    fn duty_with_short_rests(&self, _radio: &Radio, _spells: Spells, _sole: SoleSpells) -> Option<f64> {
+        None
+    }
 }
 
 /// One boat on shore's map.
@@ -112,6 +127,14 @@ pub enum Restraint {
     Pause,
 }
 
+/// The spells that other traffic calls for, as they would be with no cap's rests around them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SoleSpells {
+    pub short: Spells,
+    /// `Some` if every gate within two hops works.
+    pub gated: Option<Spells>,
+}
+
 /// The world as a strategy sees it.
 pub struct Context<'a> {
     pub now: Time,
@@ -120,6 +143,8 @@ pub struct Context<'a> {
     pub radio: Radio,
     /// The spells that a schedule's sender must keep to, while there is other traffic.
     pub spells: Option<Spells>,
+    /// Under a cap: those that would do if they were the only ones.
+    pub sole_spells: Option<SoleSpells>,
     /// The operator's order, if one holds deliveries back. The spells allow for it.
     pub restraint: Option<Restraint>,
     /// Where this boat is, if it has had a fix in the last ten seconds.
@@ -137,9 +162,10 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// The radio, with the current [limit](Air::limit) as its share.
+    /// The radio, with the current [limit](Air::limit) as its share, at its [true rate](Air::true_rate).
     pub fn limited(&self) -> Radio {
-        Radio { share: self.air.limit().min(self.radio.share), ..self.radio }
+        let bits_per_second = self.air.true_rate().unwrap_or(self.radio.bits_per_second);
+        Radio { share: self.air.limit().min(self.radio.share), bits_per_second, ..self.radio }
     }
 
     /// How many times longer the station's first radio takes over a frame than this one, and at least 1. Chunks may have to
@@ -208,6 +234,11 @@ pub trait Air {
     /// The share of the radio's time that deliveries may take just now: the least of the cap, the room that is left for
     /// other traffic, and any operator's order.
     fn limit(&self) -> f64;
+
+    /// The radio's bits a second, if the node has found it to be slower than stated.
+    fn true_rate(&self) -> Option<u64> {
+        None
+    }
 
     /// A moment in the next control slot that is open to all, or now if there is none.
     fn next_slot(&mut self) -> Time;

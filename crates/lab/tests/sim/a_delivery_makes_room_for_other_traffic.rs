@@ -56,6 +56,15 @@ fn few_messages_are_lost_whether_they_go_one_hop_or_many() {
     }
 }
 
+/// Senders that cannot hear each other then wait for each other, and would fill the rests between their spells.
+#[test]
+fn messages_wait_little_where_radios_sense_further_than_they_hear() {
+    for sense in [1.8, 2.5] {
+        let report = deliver(&format!("{EVEN}\nsense = {sense}"), &[]);
+        assert!(report.other_traffic.as_ref().unwrap().delay_s < 0.08, "{report:#?}");
+    }
+}
+
 #[test]
 fn few_full_frames_are_lost() {
     let report = deliver(&EVEN.replace(" }", ", size = '1400B' }"), &[]);
@@ -85,6 +94,38 @@ fn a_cap_holds_and_does_not_collapse() {
     let report = deliver("share = 0.8\nother_traffic = { share = 0.1, pattern = 'even' }", &[]);
     assert!(seconds(&report) < 3.5 * silent && added_loss(&report) < 3.0, "{silent} {report:#?}");
     assert!(report.air.busiest_share.unwrap() <= 0.8);
+}
+
+/// With spells between the cap's own rests, it took over twice as long as in silence.
+#[test]
+fn a_cap_and_other_traffic_share_one_set_of_rests() {
+    let silent = seconds(&deliver("share = 0.5", &[]));
+    for (traffic, most_slowed, most_delay) in
+        [(EVEN.into(), 1.9, 0.08), (EVEN.replace(" }", ", gate = 'every-hop' }"), 1.5, 0.25)]
+    {
+        let report = deliver(&format!("share = 0.5\n{traffic}"), &[]);
+        assert!(seconds(&report) < most_slowed * silent && added_loss(&report) < 2.0, "{silent} {report:#?}");
+        assert!(
+            report.air.busiest_share.unwrap() <= 0.5 && report.other_traffic.unwrap().delay_s < most_delay
+        );
+    }
+}
+
+#[test]
+fn those_rests_keep_the_cap_among_senders_that_defer_to_each_other() {
+    for air in ["propagation = 'physical'\nsense = 1.3", "propagation = 'physical'\nsense = 2", "sense = 2"] {
+        let report = deliver(&format!("share = 0.5\n{air}\n{EVEN}"), &[]);
+        assert!(report.air.busiest_share.unwrap() <= 0.5, "{report:#?}");
+    }
+}
+
+/// Under an order for all the air, stations act as if the traffic had ended.
+#[test]
+fn a_cap_holds_while_its_rests_turn_long_and_short_again_and_under_a_lower_one() {
+    let order = |at, allowance| event(at, "deliveries", &format!("allowance = {allowance}\nfor = '80s'"));
+    let orders = [order("at = '40s'", "'all'"), order("at = '220s'", "{ capped = 30 }")];
+    let report = deliver(&format!("share = 0.5\n{EVEN}"), &orders);
+    assert!(seconds(&report) > 300.0 && report.air.busiest_share.unwrap() <= 0.5, "{report:#?}");
 }
 
 #[test]

@@ -36,6 +36,7 @@ fn beacon() -> Beacon {
         frames: 600,
         overhead: 350,
         duty: Fraction::ONE,
+        short_rests: None,
         has_long_steps: false,
         phase: None,
     };
@@ -69,6 +70,13 @@ fn beacon_with_a_change() -> Beacon {
         ..old
     };
     Beacon { schedule: beacon().schedule.map(change), ..beacon() }
+}
+
+fn beacon_with_short_rests() -> Beacon {
+    let short_rests = Some(driftnet_transfer::tdma::ShortRests { period: 83_000, jitter: 10_000 });
+    let shorten =
+        |old: Schedule| Schedule { params: Params { duty: Fraction(96), short_rests, ..old.params }, ..old };
+    Beacon { schedule: beacon().schedule.map(shorten), ..beacon() }
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
@@ -115,6 +123,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("time batch", tdma::Message::TimeBatch { last: 30 }.into()),
         ("timing", tdma::Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }.into()),
         ("beacon", tdma::Message::Beacon(Box::new(beacon())).into()),
+        ("beacon with short rests", tdma::Message::Beacon(Box::new(beacon_with_short_rests())).into()),
         ("beacon with a change", tdma::Message::Beacon(Box::new(beacon_with_a_change())).into()),
         ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
         ("bearing", Message::GradientAdvert(GradientAdvert { hops: 4, missing_list: 0x1234 })),
@@ -150,6 +159,11 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
         ("pause", tdma::Message::Pause.into()),
+        (
+            "spill",
+            tdma::Message::Spill(tdma::Spill { sender: TO, since: 400, late: 8000, spells: (21_551, 2) })
+                .into(),
+        ),
         (
             "timetable",
             tdma::Message::Timetable(tdma::Timetable {
@@ -238,6 +252,17 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("pause", Message::Pause("pause".into())),
         ("in_hand", Message::InHand(Some(Version(300)), vec![("sonar".parse().unwrap(), Version(2))])),
         ("postscript", Message::Postscript("postscript".into())),
+        (
+            "rate_mark",
+            Message::Rate(RateWord::Mark(Mark {
+                number: 300,
+                is_ahead: false,
+                chained: 0b1010,
+                claim: Slowness(4),
+                is_on_trial: true,
+            })),
+        ),
+        ("rate_timed", Message::Rate(RateWord::Timed { to: BoatId(300), slowness: Slowness(2) })),
     ]
 }
 

@@ -178,6 +178,10 @@ impl<S: Strategy> Strategy for Floor<S> {
         std::mem::take(&mut self.has_offered) || self.strategy.take_suspicion()
     }
 
+    fn take_slow_rate(&mut self) -> Option<u64> {
+        self.strategy.take_slow_rate()
+    }
+
     fn moves_one_stream_at_a_time(&self) -> bool {
         self.strategy.moves_one_stream_at_a_time()
     }
@@ -192,5 +196,18 @@ impl<S: Strategy> Strategy for Floor<S> {
 
     fn set_map(&mut self, map: std::sync::Arc<[crate::Whereabouts]>) {
         self.strategy.set_map(map);
+    }
+
+    fn set_leads_the_fleet(&mut self, leads: bool) {
+        self.strategy.set_leads_the_fleet(leads);
+    }
+
+    fn duty_with_short_rests(
+        &self,
+        radio: &driftnet_base::Radio,
+        spells: driftnet_base::Spells,
+        sole: crate::SoleSpells,
+    ) -> Option<f64> {
+        self.strategy.duty_with_short_rests(radio, spells, sole)
     }
 }

@@ -56,6 +56,8 @@ pub(super) const HARMLESS_LEAP_US: u64 = 15_000;
 pub(super) const MAX_SLEW_US: u64 = 3000;
 /// How much of that slew one unproven boat may use, so that the next hop can still keep up.
 pub(super) const UNPROVEN_SLEW_US: u64 = MAX_SLEW_US / 2;
+/// For this long after a schedule has ended, its boats' clocks still agree to within a few milliseconds.
+pub(super) const CLOCKS_AGREE_FOR_US: u64 = 40_000_000;
 /// About what a relay needs to save a chunk and read it back. On a fast radio that is many frames.
 pub(super) const CHUNK_SAVE_TIME: Duration = Duration::from_millis(35);
 /// If frames are shorter than this, timings can only slow the pace. A batch then lasts little longer than the jitter,
@@ -78,6 +80,8 @@ pub(super) const LATE_HOST_LEAD_US: u64 = 100_000;
 pub(super) const MIN_BACKLOG_US: u32 = 12_000;
 /// Beside other traffic a symbol must be this late, since it may have waited behind all the tries of a message or two.
 pub(super) const BEHIND_OTHER_TRAFFIC_US: u32 = 100_000;
+/// Symbols in spells may seem this late on average, by the errors of two clocks and of the measured jitter.
+pub(super) const SEEMING_LATENESS_US: u64 = 2000;
 /// A symbol that comes after this long a silence begins a new run.
 pub(super) const RUN_TIMEOUT: Duration = seconds(4);
 /// While a steady run is heard this often, a stray symbol in its sender's name does not end it.
@@ -128,6 +132,23 @@ pub(super) const MAX_PULL_DEBT: Duration = seconds(60);
 
 /// A frame that is this late has waited for another sender, and not for a little talk.
 pub(super) const DEFERRED_US: u32 = 26_000;
+/// Between short rests a spell must be this long for listeners to tell that two senders share it.
+pub(super) const SHOWS_A_RIVAL: Duration = millis(24);
+/// Short rests allow for spells that end this much later at one station than at another, besides a quarter of the jitter. Clocks
+/// differ, and each sender may overrun by what is tolerated.
+pub(super) const SKEW: Duration = Duration::from_micros(4500);
+/// However short the period, a spell may overrun by this much on average, since symbols wait behind other traffic.
+pub(super) const TOLERATED_OVERRUN_US: f64 = 2000.0;
+/// A listener speaks up unasked once a turn has overrun by this much more than is tolerated.
+pub(super) const OVERRUN_LIMIT_US: f64 = 36_000.0;
+/// The jitter that a forecast assumes.
+pub(super) const USUAL_JITTER: Duration = millis(10);
+/// The spells that a coordinator chooses among differ by at least this.
+pub(super) const SPELL_STEP: Duration = millis(3);
+/// With no gates, a longer spell than this would drown a message's every try.
+pub(super) const LONGEST_SHORT_SPELL: Duration = millis(60);
+/// Short rests begin at least this often, which suits gates and the least cap.
+pub(super) const LONGEST_SHORT_PERIOD: Duration = millis(500);
 /// How long the share of the rests that pulled symbols may take can be saved up.
 pub(super) const TOLERATED_INTRUSION_BURST: Duration = seconds(2);
 /// An intrusion counts for this long, by when the next rest has shown whether it goes on.
