@@ -36,4 +36,6 @@ and only once most boats have reported.
 rotation. Shore now learns one only in place of a pause from before a restore. The entry is a pause of shore's own, which stops further stages and no boat, so the
 operator still decides. A thief's resume at a restored shore cannot be told from the operator's, and it has freed the boats before the rotation in any case.
 
+[Entry 973](973-an-order-in-doubt.md) has since replaced that wait, and has every boat that holds a voided pause tell of it.
+
 **What is left.** An island that holds a thief's pause needs an export with a resume. So does a boat whose only neighbours have missed shore's answer too, until it meets another.

@@ -25,4 +25,4 @@ before the rotation, so that shore has no report of the boat that ran the versio
 **Cost.** Up to six more baselines in a boat's file of measurements, whose format is unchanged. Reports are no larger.
 
 **What is left.** A boat on 0.4.0 still drops its baselines. A stage from before `revoke shore`, or one that shore's log has lost, is not signed again,
-so nobody judges its boats until the operator stages the version.
+so nobody judges its boats until the operator stages them ([40.46](40.46-boats-on-a-sick-version-count-as-its-controls.md)).

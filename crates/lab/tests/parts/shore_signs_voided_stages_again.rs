@@ -135,6 +135,23 @@ fn and_is_recalled_meanwhile_if_it_falls_sick() {
 }
 
 #[test]
+fn but_the_alert_stays_if_most_boats_that_run_it_are_too_old_to_keep_their_baselines() {
+    for (older, stays) in [(9, true), (5, true), (4, false)] {
+        let mut shore = shore_with_both_keys();
+        shore.order(Order::Begin(NEW, gated(NINE_CANARIES)));
+        settle(&mut shore);
+        let canaries = Vec::from_iter(shore.cohorts[0].1.iter().map(|boat| boat.0));
+        shore.hear(canaries.clone(), |it| {
+            it.diagnosis.daemon = if canaries[..older].contains(&it.boat.0) { [0, 4, 0] } else { [0, 5, 0] };
+        });
+        shore.order(Order::Pause(NEW));
+        shore.submit(&rotation(true));
+        settle(&mut shore);
+        assert_eq!((stages(&shore).is_empty(), is_alerted(&shore)), (stays, stays), "{older}");
+    }
+}
+
+#[test]
 fn a_waiver_and_a_retry_are_signed_again_for_their_own_boats() {
     let mut shore = shore_with_both_keys();
     stage(&mut shore, 100.0);

@@ -157,6 +157,18 @@ fn a_resume_that_a_restored_shore_has_learnt_gives_way_to_a_later_voided_pause()
     assert_eq!(hear_voided(&mut shore, pause.number + 3, &FLEET.rollout_key), Some(Stops::All));
 }
 
+/// An island has only exports, and cannot ask for the resume.
+#[test]
+fn a_restored_shore_signs_its_backups_resume_under_the_new_key_unasked() {
+    let (mut shore, _) = rolling_out();
+    give(&mut shore, Order::Pause(NEW));
+    let resume = give(&mut shore, Order::Resume(NEW)).unwrap();
+    shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0);
+    replace_the_rollout_key(&mut shore);
+    shore.wait(3);
+    assert_eq!(shore.node.pause_of(&RELEASE.release), Some(PauseOrder { is_in_doubt: true, ..resume }));
+}
+
 #[test]
 fn one_with_a_thiefs_number_is_ended() {
     let (mut shore, _) = rolling_out();

@@ -247,6 +247,41 @@ fn a_paused_version_that_falls_sick_is_recalled_although_a_rotation_has_voided_i
     }
 }
 
+/// Half of the boats run version 2 by a gated rollout, which is paused. Shore is then lost, and the rollout key is replaced at sea.
+fn half_way(health: &str, more: &[String]) -> Vec<String> {
+    let events = [
+        at(0, "publish", &format!("version = 2\ndelta = '1MB'\n{health}")),
+        at(100, "rollout", GATED),
+        at(900, "pause-rollout", "version = 2"),
+        at(1000, "kill", "boats = 'shore'"),
+        at(1050, "rotate", "via = 'boat1'"),
+        at(1200, "restore-backup", ""),
+    ];
+    [&events[..], more].concat()
+}
+
+const GATED: &str = "version = 2\nstages = [50, 100]\nsoak = '1m'\ngate = true";
+
+#[test]
+fn a_stage_by_hand_frees_its_boats_from_a_voided_pause_that_shores_backup_lacks() {
+    let more = [at(800, "snapshot", "boats = 'shore'"), at(1500, "stage", "version = 2\npercent = 100")];
+    play(RADIOS[0], &half_way("", &more), "running = 2");
+}
+
+/// Bug 40.46. The backup and the rotation's export are from before the rollout, so the operator begins it again.
+#[test]
+#[should_panic(expected = "it is not recalled")]
+fn a_sick_version_is_recalled_although_a_new_rollout_has_drawn_other_boats() {
+    let more = [
+        at(50, "export", ""),
+        at(60, "snapshot", "boats = 'shore'"),
+        at(1300, "rollout", GATED),
+        at(4800, "heal", ""),
+    ];
+    let run = play(RADIOS[0], &half_way("health = 0.2\nsick = 'all'\nsick_after = '30m'", &more), "");
+    assert!(!run.report.rollbacks.is_empty(), "it is not recalled");
+}
+
 #[test]
 fn a_stage_by_hand_frees_its_boats() {
     let by_hand = [at(1000, "stage", "version = 2\npercent = 50"), resume()];

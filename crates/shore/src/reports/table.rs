@@ -477,8 +477,12 @@ impl ReportTable {
     /// Whether some boats have reported lately, and none of them has named an older `daemon`.
     pub(crate) fn all_run_at_least(&self, daemon: [u8; 3], now: Time) -> bool {
         let mut lately = self.rows.values().filter(|row| now - row.heard_at < LATELY).peekable();
-        let is_older = |named: [u8; 3]| named != [0; 3] && named < daemon;
-        lately.peek().is_some() && !lately.any(|row| is_older(row.report.diagnosis.daemon))
+        lately.peek().is_some() && !lately.any(|row| self.runs_older_than(row.report.boat, daemon))
+    }
+
+    /// Whether the boat's last report names an older `daemon`.
+    pub(crate) fn runs_older_than(&self, boat: BoatId, daemon: [u8; 3]) -> bool {
+        self.report(boat).map(|it| it.diagnosis.daemon).is_some_and(|named| named != [0; 3] && named < daemon)
     }
 
     pub fn heard(&self, boat: BoatId, now: Time) -> Heard {

@@ -15,6 +15,9 @@ use crate::{
     timers::STAGE_RETRY_INTERVAL,
 };
 
+/// The first release of Driftnet whose boats keep their baselines while their stage is void.
+const FIRST_THAT_KEEPS_BASELINES: [u8; 3] = [0, 5, 0];
+
 impl Judging {
     /// The voided stage to sign again next, with the name of its record. Call only once shore has met a boat.
     pub fn stage_to_repeat(&mut self, track: TrackFacts) -> Option<(RecordId, Stage)> {
@@ -36,10 +39,11 @@ impl Judging {
     }
 
     /// A pause may have kept a stage off the air, and a repeat would send it. But shore judges only staged boats, and must
-    /// not lose sight of any that has taken the version.
+    /// not lose sight of any that has taken the version. A repeat ends the alert, so it must bring most of those back in sight.
     fn may_repeat(&self, track: TrackFacts, stage: &Stage) -> bool {
         !track.cx.lacks_rollout_key()
-            && (!track.state.steering.is_paused(stage.version) || has_been_acted_on(track, stage))
+            && (!track.state.steering.is_paused(stage.version)
+                || has_been_acted_on(track, stage) && most_takers_keep_baselines(track, stage.version))
             && self.check_not_sick(track, stage.version).is_ok()
     }
 }
@@ -51,10 +55,19 @@ fn has_been_acted_on(track: TrackFacts, stage: &Stage) -> bool {
     let all = Vec::from_iter(voided.chain(track.ledger.stages(release).iter().cloned()));
     let staged_at =
         |boat| all.iter().filter(|it| it.retry == 0 && it.includes(boat)).map(|it| it.plan.signed_at).min();
-    let has_taken_it = |report: &Report| versions_in_use(report).any(|it| it == stage.version);
-    let roster = track.roster();
-    let mut takers = roster.boats.iter().filter(|it| track.reports.report(it.id).is_some_and(has_taken_it));
-    stage.retry == 0 && takers.any(|it| staged_at(it.id) >= Some(stage.plan.signed_at))
+    stage.retry == 0 && takers(track, stage.version).any(|it| staged_at(it) >= Some(stage.plan.signed_at))
+}
+
+fn most_takers_keep_baselines(track: TrackFacts, version: Version) -> bool {
+    let (older, keeping): (Vec<_>, Vec<_>) =
+        takers(track, version).partition(|&it| track.reports.runs_older_than(it, FIRST_THAT_KEEPS_BASELINES));
+    keeping.len() > older.len()
+}
+
+fn takers(track: TrackFacts, version: Version) -> impl Iterator<Item = BoatId> {
+    let has_taken_it = move |report: &Report| versions_in_use(report).any(|it| it == version);
+    let boats = track.roster().boats.into_iter().map(|it| it.id);
+    boats.filter(move |&it| track.reports.report(it).is_some_and(has_taken_it))
 }
 
 /// Oldest first, and then the orders to boats that are staged.
