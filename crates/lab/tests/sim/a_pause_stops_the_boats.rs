@@ -271,7 +271,7 @@ fn a_stage_by_hand_frees_its_boats_from_a_voided_pause_that_shores_backup_lacks(
 /// Bug 40.46. The backup and the rotation's export are from before the rollout, so the operator begins it again.
 #[test]
 #[should_panic(expected = "it is not recalled")]
-fn a_sick_version_is_recalled_although_a_new_rollout_has_drawn_other_boats() {
+fn a_paused_version_that_falls_sick_is_recalled_although_shore_has_lost_its_voided_stage() {
     let more = [
         at(50, "export", ""),
         at(60, "snapshot", "boats = 'shore'"),
