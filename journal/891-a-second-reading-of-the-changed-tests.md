@@ -37,3 +37,5 @@ A further reader found that the three have been mended as this page asks, and ch
 | `a_version_that_it_loaded_and_had_not_yet_confirmed_is_stopped_too` | Its faults are counted from the load. | The old test was wrong, since it assumed a load within 8 s in spite of loss. The assertion is the same, and the rollback still falls before the load is confirmed. |
 | The test of a preload that cannot be built | It demands the exit code 8, and not 1. | The old code was wrong, since 1 promises that nothing has changed. It is as strict. |
 | `a_boat_that_loses_its_data_folder_returns_to_the_paused_version_that_it_ran` | This new test failed in its first run, and was given a shorter soak. | That was weaker, and the old times are back. The test had demanded that every boat end on a version that was paused before nine of them had their turn. It now follows a boat that had switched. |
+| `a_stage_that_a_rotation_voided_counts…`, in `silence_is_no_all_clear.rs` | Shore is restarted in its set-up, since it relied on [40.10](bugs/40.10-a-paused-version-is-not-recalled-after-a-rotation.md). | It is as strict, by a replay on real daemons. It does not assert that the stage is void, and should. |
+| The open bugs' tests of 40.30, 40.32 and 40.41 | They were deleted with their fixes, which have tests among the crates'. | The test of 40.32 would still fail, since its one boat makes shore recall the config. It passes with three. No test of real daemons now plays a stolen shore with a pause. |

@@ -31,7 +31,7 @@ The sections below list every entry by the time at which it was written, includi
 |---|---|
 | **Orders** | [an order follows the log](800-an-order-follows-the-log.md) · [a pause that travels](860-a-pause-that-travels.md) |
 | **Bounds** | [what a bound may drop](801-what-a-bound-may-drop.md) · [the table of bounds](890-the-table-of-bounds.md) |
-| **Restores and rotations** | [a postscript beside the checkpoint](810-a-postscript-beside-the-checkpoint.md) · [snapshots of an earlier release](811-snapshots-of-an-earlier-release.md) · [what a restore still cannot know](812-what-a-restore-still-cannot-know.md) · [a baseline outlasts its stage](970-a-baseline-outlasts-its-stage.md) · [a voided pause waits for shore's word](971-a-voided-pause-waits-for-shores-word.md) · [no bundle can hold a pause](972-no-bundle-can-hold-a-pause.md) |
+| **Restores and rotations** | [a postscript beside the checkpoint](810-a-postscript-beside-the-checkpoint.md) · [snapshots of an earlier release](811-snapshots-of-an-earlier-release.md) · [what a restore still cannot know](812-what-a-restore-still-cannot-know.md) · [a baseline outlasts its stage](970-a-baseline-outlasts-its-stage.md) · [a voided pause waits for shore's word](971-a-voided-pause-waits-for-shores-word.md) · [no bundle can hold a pause](972-no-bundle-can-hold-a-pause.md) · [an order in doubt](973-an-order-in-doubt.md) |
 | **The verdict** | [staged is not loaded](820-staged-is-not-loaded.md) · [whose score it is](870-whose-score-it-is.md) · [reports round a cut](880-reports-round-a-cut.md) · [parts come in families](976-parts-come-in-families.md) |
 | **What a boat runs** | [what the detector has](830-what-the-detector-has.md) · [a boot on disks that take no write](831-a-boot-on-disks-that-take-no-write.md) · [preloaded stages lie apart](832-preloaded-stages-lie-apart.md) · [a load that outlives its daemon](833-a-load-that-outlives-its-daemon.md) · [what the loop may wait for](871-what-the-loop-may-wait-for.md) · [what a suspension counts for](881-what-a-suspension-counts-for.md) · [when to stop an outgoing detector](975-when-to-stop-an-outgoing-detector.md) |
 | **The history** | [no short cuts](840-a-history-with-no-short-cuts.md) · [sums beside the old tables](841-sums-beside-the-old-tables.md) |

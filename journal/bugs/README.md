@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 830, 630 are fixed, 91 are partly fixed, 70 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 836, 632 are fixed, 93 are partly fixed, 72 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -801,7 +801,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 37. Lists and models that are misread | A truncated tar archive is signed | fixed | [37.4](37.4-a-truncated-archive-is-signed.md) |
 | 37. Lists and models that are misread | `publish` signs a key that is in 7z, encrypted, or packed and then in base64 | fixed | [37.5](37.5-keys-that-were-packed-or-encrypted.md) |
 | 37. Lists and models that are misread | `publish` signs a truncated TensorRT engine, or scattered NaN in a TFLite file | fixed | [37.6](37.6-tensorrt-and-tflite-damage.md) |
-| 38. Vessel control | A radio that is slower than its stated rate drowns vessel control. Left: control can still lose a point or two more than its limit | partly fixed | [38.1](38.1-a-slow-radio-drowns-vessel-control.md), [920](../920-the-true-rate.md) |
+| 38. Vessel control | A radio that is slower than its stated rate drowns vessel control. Left: control can still lose up to twice its limit | partly fixed | [38.1](38.1-a-slow-radio-drowns-vessel-control.md), [920](../920-the-true-rate.md) |
 | 38. Vessel control | An urgent message from a separate computer is lost far more often than an ordinary one | open |  |
 | 38. Vessel control | A gate counts as working while it holds nothing, or after its daemon has died | open |  |
 | 38. Vessel control | On an interface with no Ethernet header, Driftnet yields to its own frames | open |  |
@@ -811,7 +811,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 38. Vessel control | A boat whose radios swap names misses a rollback, and passes `doctor` | open |  |
 | 38. Vessel control | Reverse path filtering deafens a boat that passes `doctor` | open |  |
 | 38. Vessel control | A radio that is down at the start sends frames into a tunnel | open |  |
-| 38. Vessel control | On a silent channel, a fall in the radio's rate breaks a cap | open | [38.2](38.2-a-fall-in-the-rate-breaks-a-cap.md) |
+| 38. Vessel control | A fall in the radio's rate breaks a cap. Three of 40 swarm seeds from 200001000 break a cap with a wrong rate | open | [38.2](38.2-a-fall-in-the-rate-breaks-a-cap.md) |
 | 38. Vessel control | Senders that defer to each other fill the rests, and the worst boat loses 27 points | partly fixed | [38.10](38.10-senders-that-defer-fill-the-rests.md), [910](../910-listeners-find-senders-in-the-rests.md) |
 | 38. Vessel control | A boat that restarts beside other traffic pleads too soon, and turns the fleet wary | fixed | [38.35](38.35-a-restarted-boat-pleads-too-soon.md), [951](../951-restarts-beside-other-traffic.md) |
 | 39. Tests that see too little | An independent audit found 15 eased tests, four promises that were narrowed after a failing run, and ten checks that cannot fail or that CI ignores | open |  |
@@ -838,4 +838,10 @@ The files here whose names begin with a letter are about bugs from before that r
 | 40. Found since 0.4.0 | The `stop` of outgoing commands ends a service that the boat still needs, so it has no model or reverts late | partly fixed | [40.37](40.37-an-outgoing-stop-ends-a-shared-service.md) |
 | 40. Found since 0.4.0 | A part whose name ends in -ed or -ing hides another's score | fixed | [40.38](40.38-a-class-is-taken-for-a-state.md) |
 | 40. Found since 0.4.0 | A score is refused if a metric beside it goes from exactly 0 to exactly 1. Release 0.4.0 read it | open | [40.39](40.39-a-perfect-metric-is-taken-for-a-part.md) |
-| 40. Found since 0.4.0 | Swarm seed 10000000406 says that shore ends a pause of deliveries 299 s early, and 800000116 settles late (neither is traced) | open |  |
+| 40. Found since 0.4.0 | In swarm seeds 10000000406 and 10002000044, shore ends an order about deliveries minutes early, and 800000116 settles late (none is traced) | open |  |
+| 40. Found since 0.4.0 | A rotation loses a pause that stops no boat in reach | fixed | [40.42](40.42-a-pause-that-stops-no-boat-in-reach.md), [973](../973-an-order-in-doubt.md) |
+| 40. Found since 0.4.0 | A backup's resume ends a later pause, or is missing from exports | fixed | [40.43](40.43-a-backups-resume-ends-a-later-pause.md), [973](../973-an-order-in-doubt.md) |
+| 40. Found since 0.4.0 | A boat that missed a pause loads the version if it returns after a rotation at sea, and before shore | open | [40.44](40.44-a-boat-that-returns-before-shore.md) |
+| 40. Found since 0.4.0 | A repeated stage ends the alert, although boats on 0.4.0 cannot be judged. Left: a minority of such boats goes unjudged | partly fixed | [40.45](40.45-a-repeated-stage-ends-the-alert-for-old-boats.md) |
+| 40. Found since 0.4.0 | After a rotation and a new shore, boats that run a sick version count as its controls | open | [40.46](40.46-boats-on-a-sick-version-count-as-its-controls.md) |
+| 40. Found since 0.4.0 | A boat that missed a tiny release and its pause can switch on its return, before it hears the pause | open | [40.47](40.47-a-returning-boat-switches-before-it-hears-the-pause.md) |
