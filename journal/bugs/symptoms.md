@@ -234,6 +234,8 @@ everything since the last backup that no boat has heard. Back up after each rele
 - Shore now and then calls a sound boat unhealthy, for example if its computer is so busy that `health` times out.
 - The forecast is too optimistic while a boat with very poor reception has not yet reported, and beside other traffic
   under a low cap.
+- A link that drops most of what is sent, and so is far slower than `radio.rate`, may raise no alert. `driftnet doctor` on the
+  boat measures the rate.
 - A radio that falls back to a lower rate during a capped delivery on a silent channel [breaks the cap](38.2-a-fall-in-the-rate-breaks-a-cap.md).
 - `doctor` cannot [rule out flooding](../../docs/radio.md#testing-it) on a radio of over 6 Mbps.
 - Several shores can send one boat's trouble under two ids. An id names no fleet, so drop repeats for each fleet separately.
