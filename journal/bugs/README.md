@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 836, 632 are fixed, 93 are partly fixed, 72 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 839, 632 are fixed, 93 are partly fixed, 75 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -814,6 +814,9 @@ The files here whose names begin with a letter are about bugs from before that r
 | 38. Vessel control | A fall in the radio's rate breaks a cap. Three of 40 swarm seeds from 200001000 break a cap with a wrong rate | open | [38.2](38.2-a-fall-in-the-rate-breaks-a-cap.md) |
 | 38. Vessel control | Senders that defer to each other fill the rests, and the worst boat loses 27 points | partly fixed | [38.10](38.10-senders-that-defer-fill-the-rests.md), [910](../910-listeners-find-senders-in-the-rests.md) |
 | 38. Vessel control | A boat that restarts beside other traffic pleads too soon, and turns the fleet wary | fixed | [38.35](38.35-a-restarted-boat-pleads-too-soon.md), [951](../951-restarts-beside-other-traffic.md) |
+| 38. Vessel control | Under a cap and beside other traffic, a fall in the radio's rate stalls the delivery with no alert. Release 0.4.0 went on | open | [38.36](38.36-a-fall-in-the-rate-stalls-short-rests.md) |
+| 38. Vessel control | A fall to a quarter of the rate in mid-delivery drowns a hidden boat's control for up to 80 s | open | [38.37](38.37-a-sharp-fall-in-the-rate-is-found-late.md) |
+| 38. Vessel control | A boat's slow radio raises no alert while the boat downloads | open | [38.38](38.38-a-boats-slow-radio-is-reported-late.md) |
 | 39. Tests that see too little | An independent audit found 15 eased tests, four promises that were narrowed after a failing run, and ten checks that cannot fail or that CI ignores | open |  |
 | 39. Tests that see too little | Eight of 3,000 fresh swarm seeds fail by faults of the lab | open |  |
 | 40. Found since 0.4.0 | `guard` passes a version that was rolled back while it read | fixed | [40.1](40.1-the-guard-goes-by-old-answers.md) |
