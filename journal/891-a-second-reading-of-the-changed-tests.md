@@ -39,3 +39,4 @@ A further reader found that the three have been mended as this page asks, and ch
 | `a_boat_that_loses_its_data_folder_returns_to_the_paused_version_that_it_ran` | This new test failed in its first run, and was given a shorter soak. | That was weaker, and the old times are back. The test had demanded that every boat end on a version that was paused before nine of them had their turn. It now follows a boat that had switched. |
 | `a_stage_that_a_rotation_voided_counts…`, in `silence_is_no_all_clear.rs` | Shore is restarted in its set-up, since it relied on [40.10](bugs/40.10-a-paused-version-is-not-recalled-after-a-rotation.md). | It is as strict, by a replay on real daemons. It does not assert that the stage is void, and should. |
 | The open bugs' tests of 40.30, 40.32 and 40.41 | They were deleted with their fixes, which have tests among the crates'. | The test of 40.32 would still fail, since its one boat makes shore recall the config. It passes with three. No test of real daemons now plays a stolen shore with a pause. |
+| `in_time_for_a_models_rollback_from_a_program_that_freezes_in_the_middle_of_the_revert` | Only the boat under test freezes. | The old test was wrong, and failed by chance: it could freeze that boat's only relay for ten seconds, while the promise runs from when the boat hears. It is as strict. |

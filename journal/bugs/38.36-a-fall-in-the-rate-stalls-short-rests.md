@@ -9,4 +9,4 @@ with gates. No alert came. Before [short rests](../930-one-set-of-rests.md) it w
 
 **Not tried.** The coordinator could return to long rests when its turns keep ending so.
 
-**Test.** None yet.
+**Test.** `a_capped_delivery_goes_on_beside_other_traffic_when_the_radios_fall_back` is expected to fail. On three seeds its delivery does end, after four times as long as with no fall.

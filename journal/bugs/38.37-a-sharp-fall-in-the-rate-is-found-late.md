@@ -9,4 +9,4 @@ in 3 runs of 3. Release 0.4.0 never finds the fall.
 
 **Not tried.** Such a sender could ask now and then, and shorten its spells while nobody answers.
 
-**Test.** None yet.
+**Test.** `a_fall_to_a_quarter_in_mid_delivery_spares_control` is expected to fail. On three seeds control lost 9 to 13 points, and the report put Driftnet's own talk at over 70%, which is not traced.

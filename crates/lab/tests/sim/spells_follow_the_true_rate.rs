@@ -129,6 +129,25 @@ fn a_cap_on_a_silent_channel_holds_when_the_radios_fall_back_in_mid_delivery() {
     }
 }
 
+/// An open bug: see journal/bugs/38.36-a-fall-in-the-rate-stalls-short-rests.md.
+#[test]
+#[should_panic(expected = "the delivery stalled")]
+fn a_capped_delivery_goes_on_beside_other_traffic_when_the_radios_fall_back() {
+    let radio = format!("share = 0.5\n{EVEN}");
+    let [calm, fallen] =
+        [1.0, 0.5].map(|times| seconds(&play(1, &radio, &[change(60, times, "['shore', 'all']")])));
+    assert!(fallen < 2.5 * calm, "the delivery stalled: {fallen} s for {calm}");
+}
+
+/// An open bug: see journal/bugs/38.37-a-sharp-fall-in-the-rate-is-found-late.md.
+#[test]
+#[should_panic(expected = "control lost too much")]
+fn a_fall_to_a_quarter_in_mid_delivery_spares_control() {
+    let run = play(2, EVEN, &[change(60, 0.25, "['shore', 'all']")]);
+    let loss = run.report.other_traffic.unwrap().loss;
+    assert!(loss <= 0.05, "control lost too much: {loss}");
+}
+
 #[test]
 fn spells_follow_a_radio_that_falls_back_in_mid_delivery_and_recovers() {
     let fall = change(40, 0.5, "['shore', 'all']");

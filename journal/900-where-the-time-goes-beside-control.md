@@ -1,0 +1,1 @@
+# 900. Where the time goes beside vessel control
