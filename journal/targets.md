@@ -9,13 +9,19 @@ The main job's figures are from 59175bbd, and entries [235](235-the-channels-fin
 | What | 0.4.0 | Now | Target | State |
 |---|--:|--:|--:|---|
 | The main job on a silent channel, mean of 30 fresh fleets (ten kinds, seeds 95001 to 95003), timed in turn | 818 | 820 | No slower | Met, within the spread between seeds |
-| Cases of the independent checks that hold, of 289 | | 270 | All | Missed. One is wrong, and the other 18 are of causes 34 and 38 |
+| [The same after the work beside vessel control](900-where-the-time-goes-beside-control.md), on 30 more; two radios, on 8 | 818; 460 | 810; 459 | No slower | Met |
+| [Beside `even` 5%](900-where-the-time-goes-beside-control.md#old-and-new-in-turn), 30 fresh fleets: mean; slowest | 1,787; 2,193 | 1,825; 2,304 | 1,750; 2,200 | Missed, and slower than before. With gates, 1,173 for 1,114 |
+| Beside `even` 10%, mean of four | 2,738 | 2,631 | 2,500 | Missed |
+| [Beside 5%](900-where-the-time-goes-beside-control.md#the-hard-cases), one run each: a cap; restarts; half the rate; the sea | 4,534; 2,772; 5,719; 3,143 | 3,403; 2,521; 3,941; 4,804 | 2,400; 2,400; 3,600; 2,500 | All missed. The sea is much slower, and so is physical air |
+| Control's limits and two copies, in every run at up to 10% | | | Every run | Missed in 6 of 30 at 5%, in all four at 10%, and in most hard cases |
+| [1,000 real daemons beside 10%](901-the-main-job-beside-control-on-real-daemons.md) | | 2,496 | The simulator's 2,477 | Met in one run, within control's limits and the bound on lag |
+| Cases of the independent checks that hold, of 289 | | 270 | All | Missed. One is wrong, and the other 18 are of causes 34 and 38. That of a slow radio has held since |
 | [Wrong verdicts](820-staged-is-not-loaded.md#wrong-verdicts) in about 2,000 releases: 12 boats; 100; 100 with a past | 235; 74; 58 | 237; 72; 64 | No size is worse | Missed, and 900 boats were not measured. With holds and pauses, 12 boats have 195 for 229 |
 | [Seconds until 1,000 boats have heard the pause of a rollout](860-a-pause-that-travels.md#speed-and-cost), three seeds | Never | 0.4 to 1.7 | As for a rollback, 0.7 to 1.8 | Met |
 | [A question about a year of 900 boats' history](840-a-history-with-no-short-cuts.md), in seconds | 0.18 to 0.70 | 0.84 to 1.46 | 1 | Missed. The quicker answers were wrong |
 | `.ci/run` on 32 cores, in minutes, with the old releases already built | About 23 | 25 | 15 | Missed. [Real daemons now have the machine to themselves](850-ci-gives-the-daemons-the-machine.md) |
 | Every bound is reviewed, and tested at its limit | | | All crates | [Partly met](890-the-table-of-bounds.md) |
-| A pause of deliveries starves nothing; vessel control at the limits; honest tests | | | | Not begun. They are causes 34, 38 and 39 in [the table of bugs](bugs/README.md) |
+| A pause of deliveries starves nothing; the gate and the radios at their limits; honest tests | | | | Not begun. They are causes 34, 38 and 39 in [the table of bugs](bugs/README.md) |
 
 ## From 0.3.0 to 0.4.0
 

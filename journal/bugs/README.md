@@ -1,7 +1,7 @@
 # Every bug since release 0.2.0, and its state
 
 Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
-Of the 841, 632 are fixed, 93 are partly fixed, 77 are open, and 39 are limits that no station can avoid, or that break no promise.
+Of the 842, 632 are fixed, 93 are partly fixed, 78 are open, and 39 are limits that no station can avoid, or that break no promise.
 A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
 Most open bugs but those of causes 26, 34, 38 and 39 have a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md).
 The files here whose names begin with a letter are about bugs from before that release.
@@ -818,6 +818,7 @@ The files here whose names begin with a letter are about bugs from before that r
 | 38. Vessel control | A fall to a quarter of the rate in mid-delivery drowns a hidden boat's control for up to 80 s | open | [38.37](38.37-a-sharp-fall-in-the-rate-is-found-late.md) |
 | 38. Vessel control | A boat's slow radio raises no alert while the boat downloads | open | [38.38](38.38-a-boats-slow-radio-is-reported-late.md) |
 | 38. Vessel control | Under a cap, a boat on 0.4.0 that returns in mid-delivery gets nothing meanwhile | open | [38.39](38.39-an-older-boat-cannot-end-short-rests.md) |
+| 38. Vessel control | Beside other traffic, a delivery on physical air takes 40 to 50% longer than on 0.4.0, and with gates the worst boat can lose 14 points (neither is fully traced) | open | [900](../900-where-the-time-goes-beside-control.md#why-physical-air-and-the-sea-got-slower) |
 | 39. Tests that see too little | An independent audit found 15 eased tests, four promises that were narrowed after a failing run, and ten checks that cannot fail or that CI ignores | open |  |
 | 39. Tests that see too little | Eight of 3,000 fresh swarm seeds fail by faults of the lab | open |  |
 | 40. Found since 0.4.0 | `guard` passes a version that was rolled back while it read | fixed | [40.1](40.1-the-guard-goes-by-old-answers.md) |
